@@ -41,7 +41,10 @@ func now() time.Duration { return time.Since(started) + time.Hour }
 // and then one Flush, so batches grow with the load, and a lone request waits for
 // nothing. The poller's protocol thread takes them all.
 type eventLoop struct {
+	// addr is the node's advertised address.
+	addr   string
 	inbox  *inbox
+	relay  relayLoop
 	log    *slog.Logger
 	stalls *stall.Log
 	// poller has the connections of clients and peers.
@@ -70,12 +73,13 @@ type eventLoop struct {
 	// arrivals has, for each of the poller's sets, the requests that its thread has read and not yet offered to the inbox.
 	arrivals [poller.MaxSets]arrivals
 
-	turn    sync.Mutex // is held for a turn, and guards the rest
-	node    *node.Node
-	running bool // False until run has begun.
-	inputs  turnInputs
-	inTurns time.Duration // The total time that they have taken.
-	leaveBy time.Duration // 0 until the node is told to leave.
+	turn      sync.Mutex // is held for a turn, and guards the rest
+	node      *node.Node
+	running   bool // False until run has begun.
+	inputs    turnInputs
+	turnBegan time.Duration
+	inTurns   time.Duration // The total time that they have taken.
+	leaveBy   time.Duration // 0 until the node is told to leave.
 }
 
 func newEventLoop(log *slog.Logger) (l *eventLoop, err error) {
@@ -83,9 +87,10 @@ func newEventLoop(log *slog.Logger) (l *eventLoop, err error) {
 	l.lastReach.Store(new(timedReach))
 	l.handshakeLag = func() time.Duration { return 0 }
 	l.inbox = newInbox(func() { l.poller.Wake() })
+	l.relay.wake = func() { l.poller.WakeRelay() }
 	l.poller, err = poller.New(poller.Config{
 		CPUs: cpus(), SpareProcessor: spareProcessors > 0,
-		Turn: l.takeTurn, Read: l.offerArrivals, Stalls: l.stalls, DescribeTurn: l.inputs.describe,
+		Turn: l.takeTurn, Read: l.offerArrivals, Relay: l.relay.flush, Stalls: l.stalls, DescribeTurn: l.inputs.describe,
 	})
 	return l, err
 }
@@ -119,6 +124,7 @@ func (l *eventLoop) takeTurn() (next time.Duration) {
 // step is the turn itself. It returns when the next is due.
 func (l *eventLoop) step() (next time.Duration) {
 	began := now()
+	l.turnBegan = began
 	handled := l.inputs.handle(l.inbox, began, l.handle)
 	if next = l.node.Flush(); l.inbox.hasMore() || len(l.inputs.deferred) > 0 {
 		next = began

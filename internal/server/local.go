@@ -5,10 +5,12 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -31,14 +33,36 @@ type localSession struct {
 	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
 
+	// caller is nil until the node has accepted the Hello.
+	caller atomic.Pointer[relay.Caller]
+
 	// ready holds a token if outbox may have answers, and unread is their size.
 	ready  chan struct{}
 	unread atomic.Int64
-	// taken is what Receive last returned.
+	// taken is what Receive last returned, and spare is room for the next outbox.
 	taken []*api.Response
+	spare []localAnswer
 
 	mu     sync.Mutex // guards outbox
-	outbox []*api.Response
+	outbox []localAnswer
+}
+
+// A localAnswer has a response of the node's, or one of the relay's, which the client's goroutine decodes.
+type localAnswer struct {
+	response *api.Response
+	relayed  *relay.Answer
+	// markedAfter is a time that a progress mark was made after, or 0.
+	markedAfter time.Duration
+}
+
+func (a *localAnswer) take() *api.Response {
+	switch {
+	case a.relayed != nil:
+		return a.relayed.Response()
+	case a.markedAfter != 0:
+		a.response.StalenessUs = relay.Aged(a.response.StalenessUs, now()-a.markedAfter)
+	}
+	return a.response
 }
 
 // dialLocal begins a session for the holder of a pass.
@@ -51,12 +75,14 @@ func (l *eventLoop) dialLocal(pass *guard.Pass) clientcore.LocalConn {
 // Send implements clientcore.LocalConn.
 func (s *localSession) Send(r *api.Request) {
 	denial := s.pass.Request(r)
-	in := input{call: func() { s.handle(r) }, request: r, payer: payerOf(s.pass)}
+	caller := s.caller.Load()
 	switch {
 	case s.life.Err() != nil:
 	case denial != nil:
 		s.answer(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
-	case s.loop.inbox.offer(classOf(r), in, weightOf(r, r.SizeVT())):
+	case caller != nil && relay.SkipsTurn(r, s.loop.addr):
+		s.loop.relay.post(func() { caller.Forward(r, nil) }, true)
+	case s.loop.inbox.offer(classOf(r), input{call: func() { s.handle(r) }, request: r, payer: payerOf(s.pass)}, weightOf(r, r.SizeVT())):
 		s.loop.inbox.wake() // No round has read it, so no turn follows by itself.
 	case r.IsFlowControl():
 		s.end(errFlooding) // These have no answer, so they can't be refused.
@@ -76,18 +102,21 @@ func (s *localSession) handle(r *api.Request) {
 		s.open.SetBudget(budgetIn(s.pass.Account, func() { s.end(errNoRoomForWatches) }))
 		s.open.PushRoutesAtOnce()
 	}
-	s.open.Handle(r)
+	if s.open.Handle(r); r.Hello != nil {
+		s.caller.Store(s.open.Caller())
+	}
 }
 
-func (s *localSession) answer(r *api.Response) {
+func (s *localSession) answer(r *api.Response) { s.queue(localAnswer{response: r}, r.SizeVT()) }
+
+func (s *localSession) queue(a localAnswer, size int) {
 	if s.pass.Revoked() || s.life.Err() != nil { // The client is closed a moment after a revocation.
 		return
 	}
-	size := int64(r.SizeVT())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.outbox = append(s.outbox, r)
-	s.unread.Add(size)
+	s.outbox = append(s.outbox, a)
+	s.unread.Add(int64(size))
 	if len(s.outbox) == 1 {
 		signal(s.ready)
 	}
@@ -102,9 +131,14 @@ func (s *localSession) Receive() ([]*api.Response, error) {
 		return nil, context.Cause(s.life)
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.taken, s.outbox = s.outbox, s.taken[:0]
+	s.spare, s.outbox = s.outbox, s.spare[:0]
 	s.unread.Store(0)
+	s.mu.Unlock()
+	s.taken = s.taken[:0]
+	for i := range s.spare {
+		s.taken = append(s.taken, s.spare[i].take())
+	}
+	clear(s.spare)
 	return s.taken, nil
 }
 
@@ -118,9 +152,17 @@ func (s *localSession) Close() {
 	})
 }
 
-// localAnswers is the node.Conn of a local session.
+// localAnswers is the node.RelayedConn of a local session.
 type localAnswers struct{ session *localSession }
 
 func (a localAnswers) Send(r *api.Response) { a.session.answer(r) }
 func (a localAnswers) Backlogged() bool     { return a.session.unread.Load() > localBackloggedBytes }
 func (a localAnswers) Congested() bool      { return a.session.unread.Load() > localCongestedBytes }
+
+func (a localAnswers) SendRelayed(r *relay.Answer) {
+	a.session.queue(localAnswer{relayed: r}, r.Size())
+}
+
+func (a localAnswers) SendMark(r *api.Response) {
+	a.session.queue(localAnswer{response: r, markedAfter: a.session.loop.turnBegan}, r.SizeVT())
+}

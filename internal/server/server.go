@@ -162,6 +162,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		return err
 	}
 	defer l.poller.Close(flushLimit)
+	l.addr = c.Node.Addr
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt, l.guard.Cluster, l.guard.TimeOfDay = l.tokensInDoubt, l.cluster.Load, l.timeOfDay
 	l.notary = newNotary(c.signer, c.Node.Addr, func(n shardmap.Notice) { l.inbox.post(func() { l.node.HearOf(n) }) })
@@ -223,6 +224,10 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		TLS:    c.clientTLS,
 		Log:    c.Log,
 		Receive: func(lane peer.Lane, e *peer.Envelope, size int) {
+			if !l.relay.receive(lane, e) {
+				e.Recycle()
+				return
+			}
 			l.inbox.offer(classOfLane[lane], input{envelope: e}, max(size, e.Weight()))
 			if lane == peer.Bulk {
 				l.inbox.wake() // No round has read it, so no turn follows by itself.
@@ -239,6 +244,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Send:     peers.Send,
 		Inflow:   peers.Inflow, Outflow: peers.Outflow,
+		Relay:  node.RelayWorld{ToRelay: l.relay.postAll, ToNode: l.inbox.post, Send: peers.SendNow},
 		Disk:   store,
 		Tokens: l.guard.Update,
 		Budget: l.forwardedBudget,
@@ -255,6 +261,8 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		return err
 	}
 	defer port.close()
+	l.relay.use(l.node.Relay())
+	defer l.relay.use(nil)
 
 	c.Log.Info("listening", "listen", c.Listen, "advertise", c.Node.Addr, "data", c.Dir, "tls", c.Certs != "")
 	return l.run(delayed(ctx, c.StopDelay))

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/poller"
 	"github.com/harborline/tideline/internal/server/transport"
@@ -40,6 +42,9 @@ type session struct {
 	end context.CancelFunc
 	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
+	// caller is nil until the node has accepted the Hello, and relays is set once the relay has answered.
+	caller atomic.Pointer[relay.Caller]
+	relays atomic.Bool
 	// partial is charged for a request that has yet to arrive in full.
 	partial *guard.Reservation
 	// reassuredAt and receiving belong to the poller.
@@ -91,6 +96,12 @@ func (s *session) Frame(payload []byte) error {
 		return access.ErrWrong
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
+	case relay.SkipsTurn(r, s.loop.addr) && s.caller.Load() != nil:
+		out := relayed{caller: s.caller.Load(), request: r}
+		if isAppend {
+			out.request, out.append = nil, relay.NewAppend(r, waiting.appends.Copy(payload))
+		}
+		waiting.relayed = append(waiting.relayed, out)
 	default:
 		in := input{session: s, request: r, payer: payerOf(s.pass)}
 		if isAppend {
@@ -107,6 +118,7 @@ func (s *session) Frame(payload []byte) error {
 // arrivals is padded, so that no two socket threads write to one cache line.
 type arrivals struct {
 	list    []arrival
+	relayed []relayed
 	appends flat.Decoder
 	timed   bool // Each append gets its readAt.
 	_       [64]byte
@@ -116,6 +128,11 @@ type arrivals struct {
 // request that finds its queue full is turned away instead of waited for.
 func (l *eventLoop) offerArrivals(set int) {
 	waiting := &l.arrivals[set]
+	if len(waiting.relayed) > 0 {
+		l.relay.forward(waiting.relayed)
+		clear(waiting.relayed)
+		waiting.relayed = waiting.relayed[:0]
+	}
 	if len(waiting.list) == 0 {
 		return
 	}
@@ -138,7 +155,7 @@ func (l *eventLoop) offerArrivals(set int) {
 // also reads peers, so one slow frame could make them seem dead.
 func (s *session) decode(decoder *flat.Decoder, payload []byte) (_ *api.Request, isAppend bool, _ error) {
 	// An append that is also something else, such as a cancellation, goes to a queue that expects a whole request.
-	if r := decoder.Decode(payload); r != nil && classOf(r) == appends {
+	if r := decoder.Decode(payload); r != nil && classOf(r) == appends && !r.IsFlowControl() {
 		return r, true, nil
 	}
 	r := new(api.Request)
@@ -242,6 +259,9 @@ func (s *session) handle(r *api.Request) {
 	case r.Tokens != nil:
 		s.opened().UpdateRoutes() // By these a revocation tells whether the absent nodes could serve a shard.
 		s.Send(s.manageTokens(r))
+	case r.Hello != nil:
+		s.opened().Handle(r)
+		s.caller.Store(s.open.Caller())
 	default:
 		s.opened().Handle(r)
 	}

@@ -33,7 +33,7 @@ const (
 )
 
 func requestCost(r *api.Request) time.Duration {
-	if r.Ping {
+	if r.GetPing() {
 		return pingCost
 	}
 	return callCost
@@ -65,7 +65,7 @@ func receiveCost(e *peer.Envelope) time.Duration {
 	forwarded := time.Duration(0)
 	for _, b := range e.Batches {
 		for _, m := range b.Messages {
-			if m.Request != nil {
+			if m.IsRequest() {
 				forwarded += requestCost(m.Request)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim/check"
 )
@@ -30,6 +31,7 @@ type link struct {
 	broken  func()
 
 	session   *node.Session // Set once the connection has reached a process.
+	caller    *relay.Caller // Set once the node has accepted the Hello.
 	exchanges map[uint64]*check.Exchange
 	up, down  pipe
 	in, out   flow // Its places on the node's link.
@@ -66,8 +68,8 @@ func (l *link) request(r *api.Request) {
 	if !r.IsFlowControl() {
 		x = c.checker.Sent(r)
 	}
-	l.push(&l.up, r, func() {
-		l.process.request(requestCost(r), func() {
+	arrive := func(handle func(*api.Request)) func() {
+		return func() {
 			if c.tracing() && !r.Ping {
 				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
 			}
@@ -75,8 +77,15 @@ func (l *link) request(r *api.Request) {
 				l.exchanges[r.Id] = x
 				c.checker.Arrived(r)
 			}
-			l.handle(r)
-		})
+			handle(r)
+		}
+	}
+	l.push(&l.up, r, func() {
+		if l.caller != nil && relay.SkipsTurn(r, l.machine.Addr) {
+			l.process.relay.post(arrive(l.forward))
+		} else {
+			l.process.request(requestCost(r), arrive(l.handle))
+		}
 	})
 }
 
@@ -96,7 +105,9 @@ func (l *link) handle(r *api.Request) {
 			return
 		}
 	}
-	l.session.Handle(r)
+	if l.session.Handle(r); r.Hello != nil {
+		l.caller = l.session.Caller()
+	}
 }
 
 // exchangeNotices stands for the server's part, without its challenges and signatures: no client here forges or keeps a notice.
@@ -130,12 +141,16 @@ func (l *link) SendFlat(a flat.Answer, _ int) {
 
 // Send implements node.Conn.
 func (l *link) Send(r *api.Response) {
+	if cpu := l.process.cpu; cpu != nil {
+		cpu.owed += responseCost(r)
+	}
+	l.send(r)
+}
+
+func (l *link) send(r *api.Response) {
 	c := l.cluster
 	if c.tracing() {
 		c.Tracef("%v answers %s: %s", l.machine, l.name, describeResponse(r))
-	}
-	if cpu := l.process.cpu; cpu != nil {
-		cpu.owed += responseCost(r)
 	}
 	if x := l.exchanges[r.Id]; x != nil {
 		p := l.process

@@ -33,6 +33,7 @@ type process struct {
 	sealedFull map[record.ShardID]record.Epoch
 
 	keepalives peer.Keepalives
+	relay      relayThread
 
 	leaving bool
 	paused  bool
@@ -69,6 +70,7 @@ func newProcess(n *Node) *process {
 	if c.config.FiniteCPU {
 		p.cpu = &cpu{process: p}
 	}
+	p.relay = relayThread{process: p, dueAt: never}
 	p.disk = memdisk.Open(n.Disk, &n.Volume, p, c.Rand)
 	watches, scans := quota(1<<30), quota(512*api.ScanBytes) // All forwarded sessions share these.
 	p.node = node.New(node.Config{
@@ -79,6 +81,7 @@ func newProcess(n *Node) *process {
 		Now:   func() time.Duration { return p.clock.read(c.Now()) },
 		Rand:  rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
 		Send:  p.send,
+		Relay: p.relay.world(),
 		Disk:  p.disk,
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
@@ -177,10 +180,15 @@ func (p *process) outflow(addr string) peer.Outflow {
 // receive is input for another node's envelope.
 func (p *process) receive(m Message) {
 	p.inflow(m.From, m.Lane).Envelopes++
+	if len(m.Batches) > 0 {
+		if m.Envelope = p.relay.takeAnswers(m); len(m.Batches) == 0 && m.Lane >= peer.ForwardedRenewals {
+			return
+		}
+	}
 	handle := func() {
 		for _, b := range m.Batches {
 			for _, forwarded := range b.Messages {
-				p.cluster.checker.Arrived(forwarded.Request)
+				p.cluster.checker.Arrived(requestIn(forwarded))
 			}
 		}
 		for _, seal := range m.Seals {
@@ -277,6 +285,7 @@ func (p *process) pause() {
 }
 
 func (p *process) resume() {
+	p.relay.wake()
 	if p.cpu != nil {
 		p.paused = false
 		p.cpu.resume()

@@ -18,6 +18,8 @@ import (
 type Answer interface {
 	// Encode appends the Response's bytes. Any goroutine may call it.
 	Encode(dst []byte) []byte
+	// Size returns exactly how many bytes that is. It is for the node's turns.
+	Size() int
 	// Response converts the answer. It is for the node's turns.
 	Response() *api.Response
 	// SetHistory sets the field of that name, before the answer is sent.
@@ -70,6 +72,8 @@ type Entry struct {
 	record.Entry
 	// described is made for the first of them that is converted.
 	described *api.Entry
+	// size is that of its field in a Response, or 0 until one of them is measured.
+	size int
 }
 
 // SetHistory implements Answer.

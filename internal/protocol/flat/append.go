@@ -29,6 +29,7 @@ const (
 	// maxAppendBytes is the largest request that a Decoder takes.
 	maxAppendBytes = reuse.SlabBytes / 4
 	namesBytes     = 256
+	maxAddrs       = 256
 )
 
 // A Decoder decodes one append after another into the same memory. The zero Decoder is ready.
@@ -36,6 +37,8 @@ type Decoder struct {
 	last *decoded
 	// names has the streams of the last few appends, so that a dozen share an allocation.
 	names strings.Builder
+	// addrs has the members that appends have named in To.
+	addrs map[string]string
 	// copies is where Appends are kept.
 	copies reuse.Slab[byte]
 }
@@ -44,11 +47,13 @@ type decoded struct {
 	request api.Request
 	write   api.Write
 	events  [1][]byte
+	// toBytes is the size of the field To, if decodeSimple has found it.
+	toBytes int
 }
 
-// Decode returns nil unless encoded is a well-formed request for this node to append a few kilobytes of events,
+// Decode returns nil unless encoded is a well-formed request to append a few kilobytes of events,
 // without a fence. Any other is for UnmarshalVT. The request points into encoded, and is good until the next
-// call. Only its stream's name may be kept.
+// call. Only its stream's name and To may be kept.
 func (d *Decoder) Decode(encoded []byte) *api.Request {
 	if len(encoded) > maxAppendBytes {
 		return nil
@@ -66,8 +71,27 @@ func (d *Decoder) Decode(encoded []byte) *api.Request {
 	}
 	d.names.WriteString(w.Name)
 	w.Name = d.names.String()[d.names.Len()-len(w.Name):]
+	if r.To != "" {
+		r.To = d.addr(r.To)
+	}
 	return r
 }
+
+// addr returns a lasting copy of a borrowed address. Clients choose these, so only so many are remembered.
+func (d *Decoder) addr(borrowed string) string {
+	kept, ok := d.addrs[borrowed]
+	if !ok {
+		if d.addrs == nil || len(d.addrs) >= maxAddrs {
+			d.addrs = map[string]string{}
+		}
+		kept = strings.Clone(borrowed)
+		d.addrs[kept] = kept
+	}
+	return kept
+}
+
+// UpToEvents returns the append that Decode has just taken, without a To at its end. As a rule it then ends with its last event.
+func (d *Decoder) UpToEvents(encoded []byte) []byte { return encoded[:len(encoded)-d.last.toBytes] }
 
 func (d *decoded) decode(encoded []byte) bool {
 	if *d = (decoded{}); d.decodeSimple(encoded) {
@@ -96,11 +120,11 @@ func (d *Decoder) Keep() {
 	d.last.events[0], d.last = w.Events[0], nil
 }
 
-// isPlainAppend rules out every string but the name in a request that a node would number, since those
+// isPlainAppend rules out every string but the name and To in a request that a node would number, since those
 // would point into memory that is used again. It also rules out what a server must see before the node.
 func isPlainAppend(r *api.Request) bool {
 	w := r.Write
-	return len(w.Events) > 0 && w.Fence == nil && len(w.Name) <= api.MaxNameBytes && r.To == "" && r.Tokens == nil && r.Hello == nil
+	return len(w.Events) > 0 && w.Fence == nil && len(w.Name) <= api.MaxNameBytes && r.Tokens == nil && r.Hello == nil
 }
 
 // hasWrite reports whether the first field of a request that is not a number is its write.

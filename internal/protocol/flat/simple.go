@@ -5,7 +5,7 @@ import (
 	"math"
 )
 
-// decodeSimple is UnmarshalVTUnsafe for the commonest request, at a third of the cost: one event and no options,
+// decodeSimple is UnmarshalVTUnsafe for the commonest request, at a third of the cost: one event and no options but To,
 // with the fields in their order. It reports false for anything else. The tags are those of session.proto.
 func (d *decoded) decodeSimple(encoded []byte) bool {
 	in, r, w := fields{rest: encoded}, &d.request, &d.write
@@ -13,6 +13,9 @@ func (d *decoded) decodeSimple(encoded []byte) bool {
 	shard := in.number(2)
 	r.Shard, r.Epoch = uint32(shard), in.number(3)
 	write := in.bytes(5)
+	if to := in.rest; len(to) > 3 && to[0] == toTag[0] && to[1] == toTag[1] && to[2] < 0x80 && int(to[2]) == len(to)-3 {
+		r.To, d.toBytes, in.rest = borrowString(to[3:]), len(to), nil
+	}
 	if len(in.rest) > 0 || shard > math.MaxUint32 || len(write) < 9 || write[0] != 1<<3|fixedType {
 		return false
 	}
@@ -26,6 +29,9 @@ func (d *decoded) decodeSimple(encoded []byte) bool {
 	r.Write, w.Events = w, d.events[:]
 	return d.events[0] != nil && len(in.rest) == 0
 }
+
+// toTag is that of field 22, which takes two bytes.
+var toTag = binary.AppendUvarint(nil, 22<<3|bytesType)
 
 // These are protobuf's wire types.
 const varintType, fixedType, bytesType = 0, 1, 2

@@ -124,8 +124,10 @@ type World struct {
 	Rand *rand.Rand
 	// Send never blocks, and may drop the envelope.
 	Send func(addr string, lane peer.Lane, e *peer.Envelope)
-	// Inflow returns what has arrived from an address, whether or not the node has been given it yet.
+	// Inflow returns what has arrived from an address, whether or not the node has been given it yet. The relay calls it too.
 	Inflow func(addr string, lane peer.Lane) peer.Inflow
+	// Relay is for a driver that runs the node's relay. Without it, no client may name another node.
+	Relay RelayWorld
 	// Outflow returns how many packets have been sent to an address, and how many of them again.
 	Outflow func(addr string) peer.Outflow
 	Disk    disk.Disk

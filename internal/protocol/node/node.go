@@ -25,11 +25,11 @@ import (
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
-	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shard"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
@@ -60,7 +60,8 @@ type Node struct {
 
 	detector *detector.Detector
 	store    *epochstore.Store
-	channels *forward.Channels
+	targets  *relay.Targets
+	relaying relaying
 	// log is nil until the node has a map.
 	log      *shardlog.Log
 	watches  *watch.Watches
@@ -108,7 +109,8 @@ func New(given Config, w World) *Node {
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
 	n.roll = silence.NewRoll(n.host, n.detector)
-	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
+	n.targets = relay.NewTargets(n.host, n.acceptForwarded, w.Inflow)
+	n.makeRelay(w)
 	n.watches = watch.New(n.host.Count)
 	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
 	n.store = epochstore.New(epochstore.Config{
@@ -128,7 +130,7 @@ func (n *Node) makeClientPath(w World) {
 	n.auth = auth.New(n.host, n.store, n.clock, w.Tokens)
 	n.sessions = session.NewSet(session.Config{
 		Node: sessionsNode{n}, Host: n.host, Detector: n.detector, Store: n.store, Auth: n.auth,
-		Channels: n.channels, Watches: n.watches, Groups: n.groups,
+		Relay: n.relaying.relay, ToRelay: n.toRelay, ToNode: w.Relay.ToNode, Watches: n.watches, Groups: n.groups,
 		PageRecords: t.PageRecords, WriteLag: w.WriteLag, Budget: w.Budget, Forwarded: w.Forwarded,
 	})
 	n.shards = shard.NewSet(shard.Config{
@@ -184,7 +186,7 @@ func (n *Node) GroupStreams() int { return n.groups.Streams() }
 // Applied returns how far a node that has a map has applied a shard.
 func (n *Node) Applied(id record.ShardID) record.Offset { return n.shards.Applied(id) }
 
-// Receive handles an envelope from another node.
+// Receive handles an envelope from another node, once its answers have been taken for the Relay.
 func (n *Node) Receive(e *peer.Envelope) {
 	n.store.Receive(e)
 	if n.log == nil || !n.store.Heeds(e.From) {
@@ -199,7 +201,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 		}
 		n.roll.Receive(e)
 		for i := range e.Batches {
-			n.channels.Receive(e.From.Addr, &e.Batches[i])
+			n.targets.Receive(e.From.Addr, &e.Batches[i])
 		}
 	}
 	if e.Heartbeat != nil {
@@ -217,7 +219,8 @@ func (n *Node) Receive(e *peer.Envelope) {
 func (n *Node) Disconnected(addr string) {
 	if n.log != nil {
 		n.detector.Disconnected(addr)
-		n.channels.Disconnected(addr)
+		n.targets.Disconnected(addr)
+		n.toRelay(func() { n.relaying.relay.Disconnected(addr) })
 	}
 }
 
@@ -265,7 +268,8 @@ func (n *Node) Flush() (next time.Duration) {
 		}
 	}
 	next = min(next, cmp.Or(n.sessions.PushRoutes(now), next))
-	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
+	n.flushRelay()
+	n.targets.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
@@ -319,7 +323,8 @@ func (n *Node) tick(now time.Duration) {
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
 	n.shards.RefuseNeedlessHedges()
-	n.sessions.TickForwarding()
+	n.targets.Tick()
+	n.sessions.TickRelayed()
 	n.reach = n.findReach()
 	n.auth.Tick(now)
 	n.shards.TickLimits(now)
@@ -332,7 +337,7 @@ func (n *Node) tick(now time.Duration) {
 		n.auth.ExpireTokens(now)
 		n.noteLead(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
-		n.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
+		n.roll.Report(n.relaying.stuckRenewals, n.mayStrandHolders(now))
 		n.log.History.SweepArchive(now)
 		n.shards.Sweep(now)
 	}

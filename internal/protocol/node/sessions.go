@@ -4,7 +4,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
-	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/session"
 )
 
@@ -14,6 +14,8 @@ type (
 	Session = session.Session
 	// A Conn carries a session's answers.
 	Conn = session.Conn
+	// A RelayedConn also takes those of the node's relay.
+	RelayedConn = session.RelayedConn
 	// A Budget is what one session draws on.
 	Budget = session.Budget
 	// A Quota is one part of a Budget.
@@ -23,9 +25,9 @@ type (
 // Open starts a session.
 func (n *Node) Open(conn Conn) *Session { return n.sessions.Open(conn) }
 
-// The channels and the groups are made before the sessions, and reach them through these two.
+// The targets and the groups are made before the sessions, and reach them through these two.
 
-func (n *Node) acceptForwarded(conn Conn, token access.TokenID, tenant access.Tenant, hangUp func()) forward.Session {
+func (n *Node) acceptForwarded(conn relay.TargetConn, token access.TokenID, tenant access.Tenant, hangUp func()) relay.Session {
 	return n.sessions.AcceptForwarded(conn, token, tenant, hangUp)
 }
 

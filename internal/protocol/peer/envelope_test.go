@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/reuse"
 )
@@ -49,10 +50,13 @@ func sample() *Envelope {
 
 func forwardingSample() *Envelope {
 	request, answer := &api.Request{Id: 1, To: "b:1", Ping: true}, &api.Response{Id: 1, Next: 2}
+	encoded, _ := answer.MarshalVT()
+	write, _ := (&api.Request{Id: 2, Shard: 3, To: "b:1", Write: &api.Write{Producer: 4, Events: [][]byte{{5}}}}).MarshalVT()
 	return &Envelope{From: sample().From, ForwardMessages: ForwardMessages{Batches: []Batch{{
 		Lane: ForwardedReads, From: 1, To: 2, Number: 3, Received: 4, SentAt: 5, Messages: []Forwarded{
 			{Stream: 1, Request: request, Bytes: request.SizeVT(), Token: 2, Tenant: 3},
-			{Stream: 2, Answer: answer, Bytes: answer.SizeVT(), MadeAfter: 4},
+			{Stream: 2, Encoded: encoded, Bytes: len(encoded), MadeAfter: 4},
+			{Stream: 1, Append: flat.Append{Encoded: write, Producer: 4, Shard: 3}, Bytes: len(write)},
 			{Stream: 3, Read: 5},
 			{Stream: 4, Close: true},
 		},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/pages"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/reuse"
@@ -174,6 +175,8 @@ type unpacker struct {
 	// addrs has the last few senders' addresses, of which oldest is replaced next.
 	addrs  [16]string
 	oldest int
+	// appends keeps those that are forwarded.
+	appends flat.Decoder
 }
 
 var unpackers reuse.Pool[unpacker]

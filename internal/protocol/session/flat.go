@@ -18,7 +18,8 @@ type appending struct {
 // HandleAppend is Handle for an append that a flat.Decoder has copied. The node takes over its bytes.
 func (s *Session) HandleAppend(a flat.Append) {
 	current := &s.set.appending
-	current.request, current.encoded = current.decoder.Decode(a.Encoded), a.Encoded
+	current.request = current.decoder.Decode(a.Encoded)
+	current.encoded = current.decoder.UpToEvents(a.Encoded)
 	if s.Handle(current.request); current.request != nil {
 		current.decoder.Keep() // On any other path, such as parking, the node may have kept it.
 	}

@@ -8,14 +8,13 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
-	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 const (
 	noHello        = "the session has not begun with a Hello"
-	tooOldToTell   = "the node was frozen, and can't tell how old this write is"
 	tooManyWatches = api.TooManyWatches
 	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
@@ -43,8 +42,7 @@ type Session struct {
 	tenant       access.Tenant
 	lastProducer producerID
 	credits      credit
-	// caller is nil until a request has been forwarded.
-	caller *forward.Caller
+	relaying     relaying
 	// forwarded is set if the client is another node's.
 	forwarded bool
 	// waiting has the reads that wait for room in the connection, oldest first.
@@ -70,8 +68,8 @@ func (s *Session) Close() {
 	}
 	s.closed = true
 	s.set.rationing.gate.Withdraw(&s.credits.want)
-	if s.caller != nil {
-		s.caller.Close()
+	if s.relaying.caller != nil {
+		s.set.toRelay(s.relaying.caller.Close)
 	}
 	s.set.closing = append(s.set.closing, s)
 	s.set.marking.dropStop()
@@ -98,7 +96,11 @@ func (s *Session) Send(r *api.Response) {
 		r.History = history
 	}
 	s.noteSnapshot(r)
-	if !s.closed {
+	switch conn, relayed := s.conn.(RelayedConn); {
+	case s.closed:
+	case relayed && s.isMark(r):
+		conn.SendMark(r)
+	default:
 		s.conn.Send(r)
 	}
 }
@@ -124,7 +126,7 @@ func (s *Session) Handle(r *api.Request) {
 	switch {
 	case s.closed:
 	case len(r.Write.GetIdempotencyKey()) > 0 && s.set.node.MayHaveOldInput():
-		s.Fail(r, api.Code_RETRY, tooOldToTell)
+		s.Fail(r, api.Code_RETRY, relay.TooOldToTell)
 	case r.To != "" && r.To != s.set.host.From.Addr:
 		s.forward(r)
 	default:

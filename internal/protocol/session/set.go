@@ -1,7 +1,7 @@
 // Package session is a node's side of its clients' connections: all that is kept for one client, whatever the shard.
 //
 // A request enters at session.go, is validated by package operation, and goes on to Shards, or to Node if it is an operator's.
-// One that names another node is passed on to that instead (forwarding.go). A session also has:
+// One that names another node goes to the relay instead (forwarding.go), and is served there (relayed.go). A session also has:
 //
 //   - its token, and its producers' ids (caller.go), and its budget of memory (budget.go);
 //   - the routes that its client lacks (routes.go), and when it hears of them (push.go);
@@ -25,8 +25,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
-	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -58,9 +58,11 @@ type Config struct {
 	Detector *detector.Detector
 	Store    *epochstore.Store
 	Auth     *auth.Authority
-	Channels *forward.Channels
 	Watches  *watch.Watches
 	Groups   *dispatch.Groups
+	// ToRelay has a call made in the Relay after this turn. ToNode is for the relay, and has one made in a later turn.
+	Relay           *relay.Relay
+	ToRelay, ToNode func(func())
 	// PageRecords is as in node.Tuning.
 	PageRecords int
 	// WriteLag, Budget and Forwarded are as in node.World.
@@ -72,23 +74,26 @@ type Config struct {
 // A Set is all of one node's sessions, and what they share.
 type Set struct {
 	// These are from the Config.
-	node        Node
-	host        *host.Host
-	detector    *detector.Detector
-	store       *epochstore.Store
-	auth        *auth.Authority
-	channels    *forward.Channels
-	watches     *watch.Watches
-	groups      *dispatch.Groups
-	pageRecords int
-	budgetOf    func(tenant access.Tenant, evict func()) Budget
-	onForwarded func() (func(*api.Request), func(*api.Response))
+	node            Node
+	host            *host.Host
+	detector        *detector.Detector
+	store           *epochstore.Store
+	auth            *auth.Authority
+	relay           *relay.Relay
+	toRelay, toNode func(func())
+	watches         *watch.Watches
+	groups          *dispatch.Groups
+	pageRecords     int
+	budgetOf        func(tenant access.Tenant, evict func()) Budget
+	onForwarded     func() (func(*api.Request), func(*api.Response))
 
 	shards Shards
 
 	sessions []*Session
 	// closing has the sessions that are closed, until their subscriptions have been cancelled.
 	closing []*Session
+	// byTurns has the sessions whose relayed answers go by the turns.
+	byTurns []*byTurns
 	// startingBundles has those with parts that have yet to go to their shards.
 	startingBundles []*bundle
 	marking         marking
@@ -112,7 +117,7 @@ type Set struct {
 func NewSet(c Config) *Set {
 	return &Set{
 		node: c.Node, host: c.Host, detector: c.Detector, store: c.Store, auth: c.Auth,
-		channels: c.Channels, watches: c.Watches, groups: c.Groups,
+		relay: c.Relay, toRelay: c.ToRelay, toNode: c.ToNode, watches: c.Watches, groups: c.Groups,
 		pageRecords: c.PageRecords, budgetOf: c.Budget, onForwarded: c.Forwarded,
 		rationing: rationing{writeLag: c.WriteLag}, snapshotBytes: map[access.Tenant]int{},
 	}

@@ -88,6 +88,9 @@ type Config struct {
 	// Read, if set, follows a run of Frames on the ordinary connections of one set, on the same
 	// thread. It lets handlers gather what they have read, and hand it over at once. See Conn.Set.
 	Read func(set int)
+	// Relay, if set, follows the reading in each round of a thread that serves ordinary connections, so at
+	// least once in each tick, and soon after WakeRelay. Several threads may call it at once.
+	Relay func()
 	// Stalls, if set, is told of rounds that are late or long. DescribeTurn, if set, says what
 	// the last turn did. It is called on the protocol thread.
 	Stalls       *stall.Log
@@ -170,6 +173,9 @@ func (p *Poller) now() time.Duration { return time.Since(p.born) }
 
 // Wake sees to it that a turn comes soon. Any goroutine may call it.
 func (p *Poller) Wake() { p.protocol.bell.ring() }
+
+// WakeRelay sees to it that Config.Relay is called soon. Any goroutine may call it.
+func (p *Poller) WakeRelay() { p.ownerOf(p.ordinary[0]).bell.ring() }
 
 // Adopt takes over a connection, which is a *Socket or leads to one through
 // NetConn methods. From then on only the poller may close it.

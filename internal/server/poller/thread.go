@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/prefetch"
@@ -237,6 +238,9 @@ func (t *thread) read(limit time.Duration) (done bool) {
 	}
 	if heard && t != t.poller.protocol {
 		t.poller.Wake()
+	}
+	if relay := t.poller.config.Relay; relay != nil && slices.ContainsFunc(t.sets, (*set).isOrdinary) {
+		relay()
 	}
 	return done
 }

@@ -64,7 +64,10 @@ type link struct {
 	astray bool
 }
 
-func (l *link) send(e *peer.Envelope) {
+// A sender is one of the ways to queue a message on a connection.
+type sender func(*poller.Conn, poller.Message, int)
+
+func (l *link) send(e *peer.Envelope, by sender) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -72,7 +75,7 @@ func (l *link) send(e *peer.Envelope) {
 		l.queue = append(l.queue, e)
 	case l.conn != nil && l.conn.Backlog() < queuedBytes:
 		if e := l.carried(e); e != nil {
-			l.conn.Send((*sentOnce)(e), e.Weight())
+			by(l.conn, (*sentOnce)(e), e.Weight())
 		}
 	}
 	signal(l.wanted)

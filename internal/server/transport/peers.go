@@ -64,7 +64,15 @@ func NewPeers(config PeersConfig) *Peers {
 // for the node's turns, and must not be called once Close has been.
 func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
 	p.keepalives.note(addr, e)
-	id := linkID{addr, lane}
+	p.send(linkID{addr, lane}, e, (*poller.Conn).Send)
+}
+
+// SendNow is Send for any goroutine.
+func (p *Peers) SendNow(addr string, lane peer.Lane, e *peer.Envelope) {
+	p.send(linkID{addr, lane}, e, (*poller.Conn).SendNow)
+}
+
+func (p *Peers) send(id linkID, e *peer.Envelope, by sender) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.links[id]
@@ -78,7 +86,7 @@ func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
 			delete(p.links, id)
 		})
 	}
-	l.send(e)
+	l.send(e, by)
 }
 
 // Close gives the links that are up at most grace to write their queues, and

@@ -110,7 +110,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
-			{"protocol/session/forwarding.go", "if s.forwarded || (set.detector.View().Reachable(target.ID) && !set.channels.Troubled()) {", "if true {"},
+			{"protocol/relay/ways.go", "if c.SecondHop || (target.Reachable && len(c.relay.failedAt) == 0) {", "if true {"},
 		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{

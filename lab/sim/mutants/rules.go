@@ -379,16 +379,16 @@ var All = append([]Mutant{
 		{"protocol/watch/quiet.go", " && t.covered.From <= cursor", ""},
 	}},
 	{"19a", "a channel goes on after a lost batch", []Edit{
-		{"protocol/forward/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},
+		{"protocol/relay/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},
 	}},
 	{"19b", "a channel delivers a repeated batch again", []Edit{
-		{"protocol/forward/channel.go", "return // It is a repeat.", "c.nextIn = b.Number"},
+		{"protocol/relay/channel.go", "return // It is a repeat.", "c.nextIn = b.Number"},
 	}},
 	{"19c", "a forwarder that loses its link says that the attempt did nothing", []Edit{
-		{"protocol/forward/caller.go", "Code: api.Code_UNREACHABLE", "Code: api.Code_RETRY"},
+		{"protocol/relay/caller.go", "Code: api.Code_UNREACHABLE", "Code: api.Code_RETRY"},
 	}},
 	{"19d", "a forwarded progress mark doesn't count its time on the way", []Edit{
-		{"protocol/forward/caller.go", "r = aged(r, c.channels.host.Now()-m.MadeAfter)", ""},
+		{"protocol/relay/caller.go", "r.StalenessUs, m.MadeAfter, relay.world.Now", "r.StalenessUs, relay.world.Now(), relay.world.Now"},
 	}},
 	{"20a", "an update is taken whatever revision it names", []Edit{
 		{"protocol/registry/changes.go", "w.Revision != nil && *w.Revision != old.Revision", "false"},

@@ -1,4 +1,4 @@
-package forward
+package relay
 
 import (
 	"github.com/harborline/tideline/internal/access"

@@ -1,4 +1,4 @@
-package forward
+package relay
 
 import (
 	"maps"
@@ -18,7 +18,7 @@ type Inflow func(addr string, lane peer.Lane) peer.Inflow
 
 // hearLane notes that a lane has brought work. Keepalives don't count for other channels than
 // their own, since a member that doesn't hear this one sends those too.
-func (cs *Channels) hearLane(addr string, lane peer.Lane) {
+func (cs *channels) hearLane(addr string, lane peer.Lane) {
 	for _, c := range cs.all {
 		if c.addr == addr && c.lane == lane {
 			c.heardAt = cs.clock
@@ -35,7 +35,7 @@ func (c *channel) listen() {
 	if pieces := cs.inflow(c.addr, c.lane).Pieces; pieces != c.pieces {
 		c.pieces, c.heardAt, c.movedAt = pieces, cs.clock, cs.clock
 	}
-	end, forwards := c.end.(*forwarderEnd)
+	end, forwards := c.end.(*relayEnd)
 	if forwards && c.heardAt-max(c.batchAt, end.reassuredAt) > timing.ChannelDoubt {
 		end.reassuredAt = cs.clock
 		end.reassure()
@@ -43,10 +43,10 @@ func (c *channel) listen() {
 }
 
 // reassure tells the clients that wait on the channel that their answers are only held up.
-func (e *forwarderEnd) reassure() {
+func (e *relayEnd) reassure() {
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
 		if s := e.streams[id]; len(s.pending) > 0 {
-			s.caller.client.Send(&api.Response{Arriving: true})
+			s.caller.say(&api.Response{Arriving: true})
 		}
 	}
 }

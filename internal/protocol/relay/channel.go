@@ -1,10 +1,9 @@
-package forward
+package relay
 
 import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -14,7 +13,7 @@ const (
 	// windowBytes is how much may be on its way to the other end. It is well below what a
 	// link or an inbox holds, since those drop envelopes when they are full.
 	windowBytes = 4 << 20
-	// renewalWindowBytes is less, since an inbox keeps all forwarders' renewals with its own clients'.
+	// renewalWindowBytes is less, since an inbox keeps all relays' renewals with its own clients'.
 	renewalWindowBytes = 256 << 10
 	// maxQueuedBytes waiting for the window break the channel. Requests, pages
 	// and watches are held back long before that.
@@ -23,9 +22,9 @@ const (
 	maxQueuedRequestBytes = maxQueuedBytes / 2
 )
 
-// An end is the forwarder's or the target's part of a channel.
+// An end is the relay's or the target's part of a channel.
 type end interface {
-	take(c *channel, m *peer.Forwarded)
+	take(c *channel, messages []peer.Forwarded)
 	// tick reports whether the channel is still of use.
 	tick(c *channel) bool
 	// broken is called once, and last.
@@ -35,7 +34,7 @@ type end interface {
 // A channel carries messages both ways, once each and in order, until it breaks. An end that
 // has closed says nothing of it, but resets the other when that next sends a batch.
 type channel struct {
-	channels *Channels
+	channels *channels
 	addr     string
 	lane     peer.Lane
 	end      end
@@ -56,7 +55,7 @@ type channel struct {
 	// due is set if a batch must go even without messages.
 	due bool
 
-	// sentAt and heardAt are on Channels.clock, and peerClock is the other end's latest SentAt.
+	// sentAt and heardAt are on channels.clock, and peerClock is the other end's latest SentAt.
 	sentAt, heardAt, peerClock time.Duration
 	// movedAt is when the other end last showed that it gets what this one sends.
 	movedAt time.Duration
@@ -77,7 +76,7 @@ func (c *channel) send(m peer.Forwarded) {
 
 func (c *channel) countQueued(m *peer.Forwarded, sign int) {
 	c.queued += sign * m.Weight()
-	if m.Request != nil {
+	if m.IsRequest() {
 		c.queuedRequests.Add(m.Tenant, sign*heldBy(m))
 	}
 }
@@ -111,8 +110,8 @@ func (c *channel) receive(b *peer.Batch) {
 	c.heardAt, c.batchAt, c.peerClock = c.channels.clock, c.channels.clock, b.SentAt
 	for i := range b.Messages {
 		c.received += uint64(b.Messages[i].Weight())
-		c.end.take(c, &b.Messages[i])
 	}
+	c.end.take(c, b.Messages)
 	c.due = c.due || c.received-c.receivedAcked >= c.window()/4
 }
 
@@ -171,7 +170,6 @@ func (c *channel) fail(why string) {
 		return
 	}
 	c.close()
-	c.channels.host.Count(coverage.ChannelClosed)
 	c.end.broken(c, why)
 }
 

@@ -1,4 +1,4 @@
-package forward
+package relay
 
 import (
 	"math/rand/v2"
@@ -10,55 +10,90 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flat"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
-	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
-// A pair is a forwarder, and a target that answers only what the test has it answer.
+// A pair is a relay, and a target that answers only what the test has it answer.
 type pair struct {
-	forwarder, target *Channels
+	relay  *Relay
+	target *Targets
+	now    time.Duration
+	// sent is what the relay has sent since the last flush.
+	sent []peer.Batch
 	// conns has the target's connections, by token.
-	conns map[access.TokenID]watch.Conn
+	conns map[access.TokenID]TargetConn
 }
 
 type idleSession struct{}
 
-func (idleSession) Handle(*api.Request) {}
-func (idleSession) Close()              {}
+func (idleSession) Handle(*api.Request)                         {}
+func (idleSession) HandleAppend(flat.Append)                    {}
+func (idleSession) PrefetchAppend(*prefetch.Queue, flat.Append) {}
+func (idleSession) Close()                                      {}
+
+var fromTarget = peer.Sender{Node: 2, Boot: 1, Addr: "target"}
 
 func newPair() *pair {
-	p := &pair{conns: map[access.TokenID]watch.Conn{}}
-	accept := func(conn watch.Conn, token access.TokenID, _ access.Tenant, _ func()) Session {
+	p := &pair{conns: map[access.TokenID]TargetConn{}, now: time.Hour}
+	accept := func(conn TargetConn, token access.TokenID, _ access.Tenant, _ func()) Session {
 		p.conns[token] = conn
 		return idleSession{}
 	}
-	start := func(seed uint64) *Channels {
-		now := func() time.Duration { return time.Hour }
-		return New(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(seed, 0)), Count: func(coverage.Branch) {}}, accept, func(string, peer.Lane) peer.Inflow { return peer.Inflow{} })
-	}
-	p.forwarder, p.target = start(1), start(2)
+	now := func() time.Duration { return p.now }
+	inflow := func(string, peer.Lane) peer.Inflow { return peer.Inflow{} }
+	p.target = NewTargets(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(2, 0)), Count: func(coverage.Branch) {}}, accept, inflow)
+	p.target.host.From = fromTarget
+	p.relay = New(World{
+		Now: now, Rand: rand.New(rand.NewPCG(1, 0)), Inflow: inflow, Report: func(Report) {},
+		Send: func(_ string, _ peer.Lane, e *peer.Envelope) { p.sent = append(p.sent, e.Batches...) },
+	})
+	p.observe(true)
 	return p
 }
 
-// flush ends a turn, and returns the batches that it has sent.
-func flush(cs *Channels) (batches []peer.Batch) {
-	cs.Flush()
-	cs.host.Flush(func(_ string, _ peer.Lane, e *peer.Envelope) { batches = append(batches, e.Batches...) })
+// observe tells the relay whether it reaches the target. A third member always does.
+func (p *pair) observe(reachable bool) {
+	member := func(id shardmap.NodeID, addr string, reachable bool) health.Member {
+		return health.Member{Member: shardmap.Member{ID: id, Addr: addr}, Reachable: reachable}
+	}
+	view := &health.View{Self: 1, Members: []health.Member{member(1, "relay", true), member(2, "target", reachable), member(3, "third", true)}}
+	p.relay.Observe(Outlook{From: peer.Sender{Node: 1, Boot: 1, Addr: "relay"}, View: view, FreshUntil: p.now + timing.LongFreeze})
+}
+
+// flushRelay returns the batches that the relay sends.
+func (p *pair) flushRelay() []peer.Batch {
+	p.sent = nil
+	p.relay.Flush()
+	return p.sent
+}
+
+// flushTarget ends a turn, and returns its batches as they arrive.
+func (p *pair) flushTarget() (batches []peer.Batch) {
+	p.target.Flush()
+	p.target.host.Flush(func(_ string, _ peer.Lane, e *peer.Envelope) {
+		arrived, err := peer.Decode(e.Encode(nil))
+		if err != nil {
+			panic(err)
+		}
+		batches = append(batches, arrived.TakeAnswers()...)
+	})
 	return batches
 }
 
 // exchange runs a few round trips.
 func (p *pair) exchange() {
 	for range 3 {
-		for _, b := range flush(p.forwarder) {
-			p.target.Receive("forwarder", &b)
+		for _, b := range p.flushRelay() {
+			p.target.Receive("relay", &b)
 		}
-		for _, b := range flush(p.target) {
-			p.forwarder.Receive("target", &b)
-		}
+		p.relay.Receive(fromTarget, p.flushTarget())
 	}
 }
 
@@ -66,20 +101,21 @@ func (p *pair) exchange() {
 type tenant struct {
 	*Caller
 	answers []*api.Response
+	last    *Answer
 }
 
-func (c *tenant) Send(r *api.Response) { c.answers = append(c.answers, r) }
-func (c *tenant) Backlogged() bool     { return false }
+func (c *tenant) SendRelayed(a *Answer) { c.answers, c.last = append(c.answers, a.Response()), a }
+func (c *tenant) Backlogged() bool      { return false }
 
 func (p *pair) connect(token access.TokenID) *tenant {
 	c := new(tenant)
-	c.Caller = p.forwarder.NewCaller(c, token, access.Tenant(token))
+	c.Caller = p.relay.NewCaller(c, Origin{Token: token, Tenant: access.Tenant(token)})
 	return c
 }
 
 func (c *tenant) ask(r *api.Request) {
 	r.To = "target"
-	c.Forward(r, r.To, nil)
+	c.Forward(r, nil)
 }
 
 var megabyte = make([]byte, 1<<20)
@@ -149,7 +185,7 @@ func TestAForwarderTakesLittleOfItsTargetsRoomForRenewals(t *testing.T) {
 			flooder.ask(&api.Request{Id: 2 + id, Ping: true, Write: &api.Write{Cursor: megabyte[:padding]}})
 		}
 		sent := 0
-		for _, b := range flush(p.forwarder) {
+		for _, b := range p.flushRelay() {
 			for _, m := range b.Messages {
 				if b.Lane == peer.ForwardedRenewals {
 					sent += m.Weight()
@@ -166,12 +202,14 @@ func TestAForwarderTakesLittleOfItsTargetsRoomForRenewals(t *testing.T) {
 func TestNewRequestsLeaveAThirdMemberThatIsNoLongerNeeded(t *testing.T) {
 	p := newPair()
 	client := p.connect(1)
-	client.Forward(&api.Request{Id: 1, To: "target", Subscribe: new(api.Subscribe)}, "third", nil)
+	p.observe(false)
+	client.ask(&api.Request{Id: 1, Subscribe: new(api.Subscribe)})
+	p.observe(true)
 	client.ask(&api.Request{Id: 2, Lookup: new(api.Lookup)})
 	client.ask(&api.Request{Id: 1, Credit: 1})
 
 	got := map[string][]uint64{}
-	for _, c := range p.forwarder.all {
+	for _, c := range p.relay.all {
 		for _, m := range c.queue.byTenant[1].messages {
 			got[c.addr] = append(got[c.addr], m.Request.GetId())
 		}
@@ -221,9 +259,9 @@ func TestAnotherTenantsFloodCostsACallNoRoundTrip(t *testing.T) {
 			for id := range flood {
 				flooder.ask(request(2 + id))
 			}
-			flush(p.forwarder) // These are still on their way.
+			p.flushRelay() // These are still on their way.
 			quiet.ask(request(1))
-			return slices.ContainsFunc(flush(p.forwarder), func(b peer.Batch) bool {
+			return slices.ContainsFunc(p.flushRelay(), func(b peer.Batch) bool {
 				return slices.ContainsFunc(b.Messages, func(m peer.Forwarded) bool { return m.Tenant == 1 && m.Request != nil })
 			})
 		}
@@ -248,7 +286,7 @@ func TestTenantsShareAChannelByBytesAndNotByMessages(t *testing.T) {
 		small.ask(&api.Request{Id: 2 + id, Write: new(api.Write)})
 	}
 	sent := map[access.Tenant]int{}
-	for _, m := range flush(p.forwarder)[0].Messages {
+	for _, m := range p.flushRelay()[0].Messages {
 		sent[m.Tenant] += m.Weight()
 	}
 	if min(sent[1], sent[2]) < windowBytes/4 {
@@ -274,15 +312,15 @@ func TestAChannelOpensThoughTheTargetsFirstBatchIsLost(t *testing.T) {
 	p := newPair()
 	client := p.connect(1)
 	client.ask(&api.Request{Id: 1, Lookup: new(api.Lookup)})
-	p.target.Receive("forwarder", &flush(p.forwarder)[0])
-	first := flush(p.target)[0]
+	p.target.Receive("relay", &p.flushRelay()[0])
+	first := p.flushTarget()
 	p.target.clock += timing.ChannelKeepalive
 	p.target.Tick()
 	if p.exchange(); p.conns[1] == nil {
 		t.Fatalf("the request has not reached the target, and the client got %v", client.answers)
 	}
 
-	p.forwarder.Receive("target", &first) // It was only overtaken.
+	p.relay.Receive(fromTarget, first) // It was only overtaken.
 	p.conns[1].Send(&api.Response{Id: 1})
 	if p.exchange(); len(client.answers) != 1 || client.answers[0].Code != api.Code_OK {
 		t.Errorf("the client got %v", client.answers)
