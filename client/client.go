@@ -110,7 +110,7 @@ func New(config Config) (*Client, error) {
 
 		LookUpTrouble: config.dialer.LookUpTrouble,
 	}
-	c.session = clientcore.New(c.useLocalNode(clientcore.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world))
+	c.session = clientcore.New(c.useLocalNode(config.sessionConfig(), world))
 	return c, nil
 }
 

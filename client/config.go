@@ -25,11 +25,14 @@ type Config struct {
 	// if its work is stuck at a node that is cut off, it connects again. Through a single
 	// address that is no member's, it keeps connections to two different nodes.
 	//
-	// It is off because forwarding loads those nodes: turn it on when the others can't be reached.
-	// With one connection for each client, a node received 0.8 to 1.9 packets for each append against
-	// 2.4 to 3.1, but 40,296 appends failed. That was one run of an earlier form, on starved machines
-	// (journal/datagrams.md).
+	// It is off because most clients can reach every node: turn it on when they can't.
 	OnlyAddrs bool
+	// Relay makes the client send all its work through one node, and keep a second as a standby, in
+	// place of a connection to each. Both are drawn from all the nodes, or with OnlyAddrs from Addrs.
+	//
+	// The client and the nodes then exchange fewer packets. It is off because the hop lengthens each call: turn it on
+	// if the nodes are short of packets, or so many that a client has little for each (journal/relay.md).
+	Relay bool
 	// Timeout bounds a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
 	// MaxPendingBytes bounds the memory of appends that have not been answered. At

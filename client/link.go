@@ -34,6 +34,7 @@ var errBacklog = errors.New("the connection can't keep up")
 type link struct {
 	client *Client
 	id     clientcore.LinkID
+	addr   string
 	cancel context.CancelCauseFunc
 	// conn is set before anything is sent, and then never changes.
 	conn *socketio.Conn
@@ -60,8 +61,11 @@ func (c *Client) link(id clientcore.LinkID) *link {
 }
 
 func (c *Client) openLink(id clientcore.LinkID, addr string) {
+	if addr == anyNode {
+		addr = c.drawNode()
+	}
 	ctx, cancel := context.WithCancelCause(context.Background())
-	l := &link{client: c, id: id, cancel: cancel}
+	l := &link{client: c, id: id, addr: addr, cancel: cancel}
 	c.links, c.linkIDs = append(c.links, l), append(c.linkIDs, id)
 	go func() {
 		err := l.run(ctx, addr)

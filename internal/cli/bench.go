@@ -86,6 +86,7 @@ workloads/README.md describes the files and the report.`,
 	// Shows what a failover costs clients behind one address. Off, since forwarding adds a hop to the other figures:
 	// turn it on to judge such a set-up (journal/behind-a-load-balancer.md).
 	f.BoolVar(&c.Balancer, "balancer", false, "give the clients one address, whose connections go to random nodes")
+	f.BoolVar(&c.Relay, "relay", false, "have each Go client send all its work through one node, with Config.Relay")
 	// This and the next measure client.WatchOptions.Follower and client.ReadOptions.MaxStaleness,
 	// which say what they gain. They are off as they are there.
 	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
@@ -122,6 +123,9 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin" || c.Floor
 	if c.Floor && c.GRPC {
 		return usagef("--floor can't serve --api grpc")
+	}
+	if c.Relay && (c.Thin || c.GRPC || c.Balancer) {
+		return usagef("--relay needs --api go, without --balancer")
 	}
 	if c.Balancer && (c.Thin || c.Secure || b.addr != "") {
 		return usagef("--balancer needs the bench's own cluster without --secure, and --api go or grpc")

@@ -22,6 +22,8 @@ type detour struct {
 	// search is armed while work waits for a better way.
 	search timer
 	scouts []*scout
+	// scoutsWidely is set once the main twin has been tried, until a way is found.
+	scoutsWidely bool
 }
 
 // A scout is a forwarded ping. Each link carries at most one for a node.
@@ -46,11 +48,13 @@ func (n *node) sendScouts() {
 		return
 	}
 	n.seekDetour(pingAfter)
-	sent := 0
+	sent, main := 0, s.mainLink()
+	onlyMain := main.healthy() && !n.scoutsWidely
+	n.scoutsWidely = true
 	for i := 0; i < len(s.nodes) && sent < scoutsAtOnce; i++ {
 		s.rotation++
 		l := s.nodes[s.rotation%len(s.nodes)].link
-		if !l.healthy() || slices.ContainsFunc(n.scouts, func(sc *scout) bool { return sc.link == l }) {
+		if !l.healthy() || (onlyMain && l != main) || slices.ContainsFunc(n.scouts, func(sc *scout) bool { return sc.link == l }) {
 			continue
 		}
 		sc := new(scout)
@@ -77,7 +81,7 @@ func (sc *scout) onAnswer(r *api.Response) {
 	switch {
 	case r.Code == api.Code_OK && !n.way().healthy():
 		n.s.world.Log.Info("requests are being forwarded", "to", n.addr, "by", l.node.addr)
-		n.via = l
+		n.via, n.scoutsWidely = l, false
 		n.s.timers.stop(&n.search)
 		n.s.redirectWork(n)
 		n.s.keepTwins()
@@ -114,6 +118,7 @@ func (n *node) forwarderLost(l *link) {
 
 // seekAnyWay is for a node whose detour has failed.
 func (n *node) seekAnyWay() {
+	n.scoutsWidely = true
 	n.s.timers.stop(&n.rest) // It may be resting for long, because it had a detour.
 	n.seekDetourNow()
 }

@@ -141,6 +141,7 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 	for _, m := range s.groupMembers.items {
 		m.findNodes()
 	}
+	s.leaveRelievedTwin()
 	s.keepSpares()
 }
 
@@ -187,6 +188,7 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 		}
 	}
 	if s.needsForwarder(writer) && writer.via == nil {
+		writer.scoutsWidely = false
 		writer.seekDetourNow()
 	}
 	sh.eachQueue((*writeQueue).redirect)

@@ -64,6 +64,9 @@ type Config struct {
 	Seeds []string
 	// OnlySeeds has the session dial no other node. The seeds forward its work.
 	OnlySeeds bool
+	// LeavesFirstNode is for one seed whose first connections all reach the same few nodes. Work
+	// moves to the second link as soon as that is up. See twin.go.
+	LeavesFirstNode bool
 	// Cluster is the id of the cluster to expect, or 0 for the first one met.
 	Cluster uint64
 	// Token goes in each Hello.
@@ -163,6 +166,7 @@ func New(config Config, world World) *Session {
 		links:     make(map[LinkID]*link),
 		overdue:   make(map[uint64]*Lease),
 	}
+	s.twins.leavesFirst = config.LeavesFirstNode
 	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.vigil = vigil{patience: firstPatience, checkAt: Never}
 	s.hedges = hedgeBudget{left: leastHedgeBudget, toppedUpAt: world.Now()}

@@ -9,7 +9,8 @@ import (
 // A session whose only way in is one address, such as a load balancer's, has a forwarder that it did
 // not choose. If that node froze, a new connection might go to it again until the balancer noticed. So
 // the session keeps two links through that address, to different nodes, and each is the other's twin.
-// All work goes by one of them, and moves to the other when it breaks or alone stops answering.
+// All work goes by one of them, the main one, so that it shares packets. It moves to the other when
+// that link breaks or alone stops answering, or when the routes show that its node has been relieved.
 
 const (
 	// A link is left for its twin after this many times the session's patience.
@@ -18,12 +19,19 @@ const (
 	quickTwinDials = 8
 )
 
-var errSameNode = errors.New("another link has the same node")
+var (
+	errSameNode = errors.New("another link has the same node")
+	errRelieved = errors.New("its node has been relieved")
+)
 
 // twins are the two nodes that stand for the session's one seed.
 type twins struct {
 	// pair is empty until the session has found that it needs them.
 	pair []*node
+	// main is the index of the one that work goes by.
+	main int
+	// leavesFirst is Config.LeavesFirstNode, until it has.
+	leavesFirst bool
 	// repeats counts the dials in a row that have found the other link's node.
 	repeats int
 }
@@ -91,15 +99,49 @@ func (l *link) compareWithTwin(now time.Duration) time.Duration {
 		l.sendProbe()
 		twin.sendProbe()
 	case silence >= twinPatiences*patience:
-		l.passToTwin()
-		l.becomeSuspect(now, errSilent)
+		l.leaveForTwin(errSilent)
 	}
 	return now + s.vigil.patience
+}
+
+// mainLink returns the twin that work goes by, or nil.
+func (s *Session) mainLink() *link {
+	if s.twins.pair == nil {
+		return nil
+	}
+	return s.twins.pair[s.twins.main].link
+}
+
+// leaveRelievedTwin follows new routes. The nodes tell a dead or slow member from a busy cluster sooner than a
+// client can, and take its shards. Its clients must leave too, or it would hold up their work for every shard.
+func (s *Session) leaveRelievedTwin() {
+	if first := s.mainLink(); s.twins.leavesFirst && first.healthy() && first.twin().healthy() {
+		s.twins.leavesFirst = false
+		first.leaveForTwin(errUnused)
+	}
+	for _, n := range s.twins.pair {
+		l := n.link
+		if !l.healthy() || !l.twin().healthy() || !slices.ContainsFunc(s.members, func(m *node) bool { return m.via == l }) {
+			continue
+		}
+		member := s.node(l.member)
+		failing := member.lostShard && l.waiting() && s.world.Now()-l.silentSince >= shortestPatience
+		if failing || (!s.isWriter(member) && s.isWriter(s.node(l.twin().member))) {
+			l.leaveForTwin(errRelieved)
+		}
+	}
+}
+
+// leaveForTwin moves all work, even what is in flight. l is up again at its next answer.
+func (l *link) leaveForTwin(why error) {
+	l.passToTwin()
+	l.becomeSuspect(l.s.world.Now(), why)
 }
 
 // passToTwin makes l's twin the forwarder for every node that l was that for.
 func (l *link) passToTwin() {
 	if twin := l.twin(); twin.healthy() {
+		l.s.twins.main = slices.Index(l.s.twins.pair, twin.node)
 		for _, n := range l.s.nodes {
 			if n.via == l {
 				n.via = twin

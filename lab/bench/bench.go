@@ -56,9 +56,10 @@ type Config struct {
 	WorkerProcs int
 	// ProfileDir gets a CPU profile of each worker, from the end of warm-up, and a heap profile.
 	ProfileDir string
-	// GRPC, Thin, Balancer, Followers and MaxStaleness are as in load.Plan.
+	// GRPC, Thin, Balancer, Relay, Followers and MaxStaleness are as in load.Plan.
 	GRPC, Thin   bool
 	Balancer     bool
+	Relay        bool
 	Followers    bool
 	MaxStaleness time.Duration
 
@@ -166,7 +167,7 @@ func newRun(config Config) (*run, error) {
 		nonce = uint64(r.Part.Start.UnixMilli())
 		r.header.Share, r.header.Skew = r.Part.Share, r.Part.Skew
 	}
-	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, GRPC: r.GRPC, Thin: r.Thin, Balancer: r.Balancer, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
+	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, GRPC: r.GRPC, Thin: r.Thin, Balancer: r.Balancer, Relay: r.Relay, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
 	if r.Workload.Executions.Rate > 0 && (r.Thin || r.GRPC) {
 		return nil, errors.New("a workload with executions needs --api go")
 	}

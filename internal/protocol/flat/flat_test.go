@@ -18,7 +18,9 @@ func appendTo(name string, events ...[]byte) *api.Request {
 func FuzzDecodeAppend(f *testing.F) {
 	rich := appendTo("orders", []byte("a"), nil, make([]byte, 900))
 	rich.Write.IdempotencyKey, rich.Write.IfNext, rich.Write.Headers = []byte("key"), new(uint64(4)), []byte{1}
-	for _, r := range []*api.Request{rich, appendTo("s", []byte("x")), appendTo("none"), {Id: 1, Ping: true}} {
+	relayed := appendTo("s", []byte("x"))
+	relayed.To = "other:1"
+	for _, r := range []*api.Request{rich, relayed, appendTo("s", []byte("x")), appendTo("none"), {Id: 1, Ping: true}} {
 		f.Add(frame.Marshal(nil, r))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -58,12 +60,11 @@ func canonical(r *api.Request) []byte {
 
 func TestOnlyPlainAppendsAreDecodedInPlace(t *testing.T) {
 	for name, change := range map[string]func(*api.Request){
-		"fenced":    func(r *api.Request) { r.Write.Fence = &api.Fence{Lock: "l", Token: 1} },
-		"forwarded": func(r *api.Request) { r.To = "other:1" },
-		"tokens":    func(r *api.Request) { r.Tokens = new(api.Tokens) },
-		"hello":     func(r *api.Request) { r.Hello = new(api.Hello) },
-		"large":     func(r *api.Request) { r.Write.Events[0] = make([]byte, maxAppendBytes) },
-		"cursor":    func(r *api.Request) { r.Write.Events, r.Write.Cursor = nil, []byte("c") },
+		"fenced": func(r *api.Request) { r.Write.Fence = &api.Fence{Lock: "l", Token: 1} },
+		"tokens": func(r *api.Request) { r.Tokens = new(api.Tokens) },
+		"hello":  func(r *api.Request) { r.Hello = new(api.Hello) },
+		"large":  func(r *api.Request) { r.Write.Events[0] = make([]byte, maxAppendBytes) },
+		"cursor": func(r *api.Request) { r.Write.Events, r.Write.Cursor = nil, []byte("c") },
 	} {
 		r := appendTo("s", []byte("x"))
 		if change(r); new(Decoder).Decode(frame.Marshal(nil, r)) != nil {
@@ -73,18 +74,40 @@ func TestOnlyPlainAppendsAreDecodedInPlace(t *testing.T) {
 }
 
 func TestANameOutlastsItsRequest(t *testing.T) {
-	var got, want []string
+	var got, addrs, want []string
 	var d Decoder
 	for i := range 200 {
 		want = append(want, string(bytes.Repeat([]byte{'a' + byte(i%26)}, 1+i%40)))
-		r := d.Decode(frame.Marshal(nil, appendTo(want[i], []byte("x"))))
-		got = append(got, r.Write.Name)
+		sent := appendTo(want[i], []byte("x"))
+		sent.To, sent.Hedge = want[i], i%3 == 0
+		encoded := frame.Marshal(nil, sent)
+		r := d.Decode(encoded)
+		got, addrs = append(got, r.Write.Name), append(addrs, r.To)
+		clear(encoded)
 	}
 	for i := range want {
-		if got[i] != want[i] {
-			t.Fatalf("the name %q has become %q", want[i], got[i])
+		if got[i] != want[i] || addrs[i] != want[i] {
+			t.Fatalf("the name and address %q have become %q and %q", want[i], got[i], addrs[i])
 		}
 	}
+}
+
+func FuzzSummaries(f *testing.F) {
+	f.Add(frame.Marshal(nil, &api.Response{Id: 1, Code: api.Code_BUSY, Message: "m", History: 5}))
+	f.Add(frame.Marshal(nil, &api.Response{Id: 1 << 40, StalenessUs: 7, More: true, Entries: []*api.Entry{{}}}))
+	f.Add([]byte{8, 0x80})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		got, r := Summarize(encoded), new(api.Response)
+		if proto.Unmarshal(encoded, r) != nil || len(r.ProtoReflect().GetUnknown()) > 0 {
+			return
+		}
+		if want := (Summary{r.Id, r.StalenessUs, r.Code, r.More, len(r.Entries) > 0}); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+		if err := proto.Unmarshal(SetStaleness(bytes.Clone(encoded), 9), r); err != nil || r.StalenessUs != 9 {
+			t.Errorf("the staleness has become %d: %v", r.StalenessUs, err)
+		}
+	})
 }
 
 func FuzzAnswers(f *testing.F) {
@@ -102,6 +125,9 @@ func FuzzAnswers(f *testing.F) {
 			answer.SetHistory(5 * a)
 			if got, want := answer.Encode([]byte("before")), frame.Marshal([]byte("before"), answer.Response()); !bytes.Equal(got, want) {
 				t.Errorf("%v is encoded as %x, want %x", answer.Response(), got, want)
+			}
+			if got, want := answer.Size(), len(answer.Encode(nil)); got != want {
+				t.Errorf("%v has the size %d, want %d", answer.Response(), got, want)
 			}
 		}
 		converted := delivery.Response().Entries[0]

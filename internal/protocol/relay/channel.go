@@ -15,6 +15,9 @@ const (
 	windowBytes = 4 << 20
 	// renewalWindowBytes is less, since an inbox keeps all relays' renewals with its own clients'.
 	renewalWindowBytes = 256 << 10
+	// A reserve beyond the window, of one part in reserveShare, is for tenants with at most one part in shortLineShare
+	// waiting. Without it, their calls would wait a round trip whenever another tenant's flood has filled the window.
+	reserveShare, shortLineShare = 2, 16
 	// maxQueuedBytes waiting for the window break the channel. Requests, pages
 	// and watches are held back long before that.
 	maxQueuedBytes = 128 << 20
@@ -156,8 +159,18 @@ func (c *channel) flush() {
 
 // dequeue takes the messages that the window has room for. The last may overdraw it.
 func (c *channel) dequeue() (messages []peer.Forwarded) {
-	for c.peerID != 0 && !c.queue.empty() && c.sent-c.sentAcked < c.window() {
-		m := c.queue.pop()
+	for window := c.window(); c.peerID != 0 && c.queue.count > 0; {
+		var m peer.Forwarded
+		if inFlight := c.sent - c.sentAcked; inFlight < window {
+			m = c.queue.pop()
+		} else if short := c.queue.shortLine(int(window / shortLineShare)); short >= 0 && inFlight < window+window/reserveShare {
+			m = c.queue.popFrom(short)
+		} else {
+			break
+		}
+		if messages == nil {
+			messages = make([]peer.Forwarded, 0, min(c.queue.count+1, keptMessages))
+		}
 		c.sent += uint64(m.Weight())
 		c.countQueued(&m, -1)
 		messages = append(messages, m)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flat"
@@ -242,9 +242,6 @@ func TestARenewalDoesNotWaitBehindAnotherTenantsFlood(t *testing.T) {
 }
 
 func TestAnotherTenantsFloodCostsACallNoRoundTrip(t *testing.T) {
-	if knownbug.Expect(t, "one-tenants-flood-slows-others-calls", `waits for the target to take another tenant's flood`) {
-		return
-	}
 	for kind, request := range map[string]func(id uint64) *api.Request{
 		"renewal": func(id uint64) *api.Request { return &api.Request{Id: id, Renew: new(api.Renew)} },
 		"write": func(id uint64) *api.Request {
@@ -324,5 +321,80 @@ func TestAChannelOpensThoughTheTargetsFirstBatchIsLost(t *testing.T) {
 	p.conns[1].Send(&api.Response{Id: 1})
 	if p.exchange(); len(client.answers) != 1 || client.answers[0].Code != api.Code_OK {
 		t.Errorf("the client got %v", client.answers)
+	}
+}
+
+func TestAnAppendAndItsAnswerCostTheRelayNoAllocationOfTheirOwn(t *testing.T) {
+	const appends = 500
+	p := newPair()
+	counter := new(counter)
+	caller := p.relay.NewCaller(counter, Origin{Token: 1})
+	var batch []Append
+	var acks []flat.Ack
+	for id := range uint64(appends) {
+		r := &api.Request{Id: 1 + id, To: "target", Write: &api.Write{Producer: 1, Name: "orders", Events: [][]byte{{1}}}}
+		batch, acks = append(batch, NewAppend(r, flat.Append{Encoded: frame.Marshal(nil, r)})), append(acks, flat.Ack{ID: r.Id})
+	}
+	allocations := testing.AllocsPerRun(10, func() {
+		for _, a := range batch {
+			caller.ForwardAppend(a)
+		}
+		p.exchange()
+		for i := range acks {
+			p.conns[1].SendFlat(&acks[i], flat.AckBytes)
+		}
+		p.exchange()
+	})
+	if *counter != 11*appends || allocations > appends/10 {
+		t.Errorf("%d answers came, and %d appends took %v allocations", *counter, appends, allocations)
+	}
+}
+
+// A counter is a client that only counts its answers.
+type counter int
+
+func (c *counter) SendRelayed(*Answer) { *c++ }
+func (c *counter) Backlogged() bool    { return false }
+
+// The node's own answers may pass it meanwhile, and the client dates a mark by the answers before it.
+func TestAMarkAgesUntilItIsEncoded(t *testing.T) {
+	p := newPair()
+	client := p.connect(1)
+	client.ask(&api.Request{Id: 1, Subscribe: new(api.Subscribe)})
+	p.exchange()
+	p.conns[1].Send(&api.Response{Id: 1, Next: 1, StalenessUs: 5})
+	p.exchange()
+	p.now += time.Second
+	if got := client.last.Response(); got.Next != 1 || got.StalenessUs < api.Micros(time.Second)+5 {
+		t.Errorf("a second later, the mark is %v", got)
+	}
+}
+
+func TestARelayWhoseNodeHasHadNoTurnForLongTakesNoKeyedWrite(t *testing.T) {
+	p := newPair()
+	client := p.connect(1)
+	p.now += timing.LongFreeze
+	client.ask(&api.Request{Id: 1, Write: &api.Write{IdempotencyKey: []byte("key")}})
+	if p.exchange(); p.conns[1] != nil || len(client.answers) != 1 || client.answers[0].Code != api.Code_RETRY {
+		t.Errorf("the client got %v", client.answers)
+	}
+}
+
+func TestARelayHeedsOnlyMembersOfItsOwnHistory(t *testing.T) {
+	for name, change := range map[string]func(*peer.Sender){
+		"cluster": func(s *peer.Sender) { s.Cluster++ },
+		"history": func(s *peer.Sender) { s.History++ },
+		"node":    func(s *peer.Sender) { s.Node++ },
+	} {
+		p := newPair()
+		client := p.connect(1)
+		client.ask(&api.Request{Id: 1, Ping: true})
+		p.exchange()
+		p.conns[1].Send(&api.Response{Id: 1})
+		from := fromTarget
+		change(&from)
+		if p.relay.Receive(from, p.flushTarget()); len(client.answers) > 0 {
+			t.Errorf("another %s's answer was passed on", name)
+		}
 	}
 }

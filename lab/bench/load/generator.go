@@ -179,7 +179,7 @@ func (g *generator) unanswered() (n int64) {
 }
 
 func (c *Config) newClient() (*client.Client, error) {
-	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, OnlyAddrs: c.onlyAddrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
+	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, OnlyAddrs: c.onlyAddrs, Relay: c.Plan.Relay, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
 }
 
 // Credentials are empty unless the cluster uses TLS and tokens. CA is a file.

@@ -40,6 +40,8 @@ type Plan struct {
 	Thin bool
 	// Balancer puts the machines behind one address. See balancer.go.
 	Balancer bool
+	// Relay is as in client.Config.
+	Relay bool
 	// Followers makes watchers prefer a replica that is not the writer.
 	Followers bool
 	// MaxStaleness is what look-ups and replays accept.
