@@ -91,6 +91,7 @@ func (s *session) Frame(payload []byte) error {
 		s.sendNow(&api.Response{Id: id, Code: api.Code_INVALID, Message: err.Error()})
 		return nil
 	}
+	s.CountWay(r.To)
 	switch denial := s.pass.Request(r); {
 	case s.pass.Revoked():
 		return access.ErrWrong

@@ -62,6 +62,8 @@ type Conn struct {
 	frames frame.Splitter
 	// countedIn is the last window of the pace in which the connection was counted.
 	countedIn uint64
+	// ways takes its place once the client has named another node.
+	ways *ways
 	// behind is set while the connection is in set.behindSince. listedAt is that of the last listing that had it.
 	behind   bool
 	listedAt time.Duration
@@ -295,8 +297,8 @@ func (c *Conn) read(buffer []byte) (int, error) {
 
 // cutFrames hands the frames that b completes to the handler, and counts them for the pace.
 func (c *Conn) cutFrames(b []byte) error {
-	if c.options.Class == Ordinary {
-		c.set.load.countClient(c, c.set.poller.pace.window.Load())
+	if c.options.Class == Ordinary && c.ways == nil {
+		c.set.load.countClient(&c.countedIn, c.set.poller.pace.window.Load())
 	}
 	frames := &c.set.load.frames
 	before, continued := *frames, c.Partial() > 0

@@ -46,9 +46,9 @@ const (
 // sent something, each once in a window. Of those, occasional had been quiet before.
 type load struct{ frames, clients, occasional int64 }
 
-func (l *load) countClient(c *Conn, window uint64) {
-	since := window - c.countedIn
-	c.countedIn = window
+func (l *load) countClient(countedIn *uint64, window uint64) {
+	since := window - *countedIn
+	*countedIn = window
 	if since > 0 {
 		l.clients++
 	}
