@@ -18,7 +18,7 @@ func TestOnlyClientsThatSendNowAndThenAreACrowd(t *testing.T) {
 		p, conns := new(pace), make([]Conn, crowd.clients)
 		for frame := range 100 * framesPerWindow {
 			read := load{frames: 1}
-			read.countClient(&conns[frame%crowd.clients], p.window.Load())
+			read.countClient(&conns[frame%crowd.clients].countedIn, p.window.Load())
 			if p.add(read); p.frames.Load() == framesPerWindow {
 				p.update(p.began+countWindow+time.Microsecond, false)
 			}
@@ -35,7 +35,7 @@ func playCrowd(p *pace, length, window, waited time.Duration) time.Duration {
 	for range length / window {
 		var read load
 		for ; read.frames < 10*window.Milliseconds(); read.frames, frame = read.frames+1, frame+1 {
-			read.countClient(&conns[frame%len(conns)], p.window.Load())
+			read.countClient(&conns[frame%len(conns)].countedIn, p.window.Load())
 		}
 		p.add(read)
 		p.waited = waited

@@ -44,6 +44,18 @@ var clientHeuristics = []Heuristic{
 		story("TestClientsBehindABalancerRideThroughTheLossOfAnyNode"), []Edit{
 			{"clientcore/twin.go", "if !s.isBehindOneAddress() {", "if true {"},
 		}},
+	{"leave-slow-relay", "a slow node delays its relayed clients' work for every shard",
+		story("TestASlowNodeLosesItsRelayedClientsWithItsShards"), []Edit{
+			{"clientcore/routes.go", "s.leaveRelievedTwin()", ""},
+		}},
+	{"leave-failed-relay", "a patient client stays with a dead relay long after its shards have moved",
+		story("TestARelayedClientWaitsLittleLongerForASilentNodeThanADirectOne"), []Edit{
+			{"clientcore/routes.go", "s.leaveRelievedTwin()", ""},
+		}},
+	{"one-relay", "a client's work goes by both twins, in more packets, and the loss of either holds it up",
+		story("TestARelayedClientSendsAllItsWorkByOneNode"), []Edit{
+			{"clientcore/detour.go", "main.healthy() && !n.scoutsWidely", "false"},
+		}},
 	{"hedge-budget", "a cluster that answers late is sent every write twice",
 		sessionTest("TestHedgesAreASmallPartOfTheWritesHoweverOftenTheWriterIsSilent"), []Edit{
 			{"clientcore/hedge.go", "b.left -= cost", ""},

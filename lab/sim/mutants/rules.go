@@ -390,6 +390,9 @@ var All = append([]Mutant{
 	{"19d", "a forwarded progress mark doesn't count its time on the way", []Edit{
 		{"protocol/relay/caller.go", "r.StalenessUs, m.MadeAfter, relay.world.Now", "r.StalenessUs, relay.world.Now(), relay.world.Now"},
 	}},
+	{"19e", "a relay whose node was frozen passes on a keyed write of any age", []Edit{
+		{"protocol/relay/caller.go", "case h.keyed && r.host.Now() >= r.outlook.FreshUntil:", "case false:"},
+	}},
 	{"20a", "an update is taken whatever revision it names", []Edit{
 		{"protocol/registry/changes.go", "w.Revision != nil && *w.Revision != old.Revision", "false"},
 	}},

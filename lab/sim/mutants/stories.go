@@ -142,6 +142,7 @@ var Stories = map[string]Test{
 	"19b":  story("TestAForwardedRequestIsNotServedAgainWhenItsEnvelopesAreRepeated"),
 	"19c":  story("TestAForwarderThatLosesItsLinkAnswersUnknown"),
 	"19d":  story("TestAProgressMarkIsAsStaleAsItsWayWasLong"),
+	"19e":  story("TestAForwarderThatWasLongFrozenPassesOnNoKeyedWriteThatHadWaited"),
 	"20l":  story("TestALateWriteDestroysNothingThatCameAfterItsCall"),
 	"20m":  story("TestALateWriteDestroysNothingThatCameAfterItsCall"),
 	"20n":  story("TestALateDeletionIsTurnedAwayByAWriterThatHasBeenAway"),

@@ -2,10 +2,13 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -39,4 +42,84 @@ func TestClientsBehindABalancerRideThroughTheLossOfAnyNode(t *testing.T) {
 			})
 		}
 	}
+}
+
+func relaysRequests(m sim.Message) bool {
+	return slices.ContainsFunc(m.Batches, func(b peer.Batch) bool { return len(b.Messages) > 0 && b.Messages[0].IsRequest() })
+}
+
+func (s *story) clientsBehindABalancer(count int) (clients []*sim.Client) {
+	for range count {
+		clients = append(clients, s.NewClientBehindBalancer(true))
+	}
+	s.appendFromEach(clients)
+	s.Run(2 * time.Second)
+	return clients
+}
+
+// A slow relay answers every ping, and would delay its clients' work for every shard.
+func TestASlowNodeLosesItsRelayedClientsWithItsShards(t *testing.T) {
+	const delay = 55 * time.Millisecond
+	s := begin(t, five)
+	s.trickle()
+	clients, slow := s.clientsBehindABalancer(20), s.Others(s.Writer(s.ShardOf(orders)))[0]
+	relayed := s.overhear(all(from(slow), relaysRequests))
+	s.appendFromEach(clients)
+	s.expect(len(*relayed) > 0, "no client has the slow node for its relay")
+	s.delay(delay, from(slow))
+	s.untilRelieved(slow)
+	s.Run(2 * time.Second)
+	atMost(s, "longest wait", s.appendFromEach(clients), delay/2)
+}
+
+// Clients that have learnt to be patient would leave a silent relay only long after its shards have moved.
+func TestARelayedClientWaitsLittleLongerForASilentNodeThanADirectOne(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	clients := s.clientsBehindABalancer(20)
+	for _, n := range s.Nodes {
+		n.SyncTime = 80 * time.Millisecond
+	}
+	for range 15 {
+		s.appendFromEach(clients)
+	}
+	for _, n := range s.Nodes {
+		n.SyncTime = 0
+	}
+	s.Run(time.Second)
+
+	s.Writer(s.ShardOf(orders)).Pause()
+	began := s.Now()
+	var relayed []*sim.Op
+	for _, client := range clients {
+		relayed = append(relayed, client.Append(orders, client.Unique()))
+	}
+	s.save(s.client.Unique())
+	direct := s.Now() - began
+	for _, op := range relayed {
+		op.Must()
+	}
+	atMost(s, "relayed clients' wait", s.Now()-began, direct*3/2)
+}
+
+func TestARelayedClientSendsAllItsWorkByOneNode(t *testing.T) {
+	s := begin(t, five)
+	client := s.NewClientBehindBalancer(true)
+	s.Run(5 * time.Second)
+	sent := s.overhear(relaysRequests)
+	for shard := range record.ShardID(five.Shards) {
+		client.Append(s.NameIn(shard), "event").Must()
+	}
+	for _, m := range *sent {
+		s.expect(m.From == (*sent)[0].From, "both %v and %v have relayed", m.From, (*sent)[0].From)
+	}
+}
+
+func TestARelayGoesOnDuringALongTurnOfItsNode(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, FiniteCPU: true})
+	node := s.Others(s.Writer(0))[0]
+	client := s.NewClientOf(node)
+	client.Append(orders, "before").Must()
+	node.Occupy(200 * time.Millisecond)
+	atMost(s, "wait", s.appendFromEach([]*sim.Client{client}), 50*time.Millisecond)
 }
