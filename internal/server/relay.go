@@ -91,12 +91,16 @@ func (l *relayLoop) receive(lane peer.Lane, e *peer.Envelope) (more bool) {
 }
 
 // flush is poller.Config.Relay.
-func (l *relayLoop) flush() {
+func (l *relayLoop) flush() (next time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.runPosted(); l.relay != nil {
-		l.relay.Flush()
+		next = l.relay.Flush()
 	}
+	if next == 0 {
+		return time.Hour
+	}
+	return next - now()
 }
 
 // SendRelayed implements relay.Client.

@@ -32,6 +32,7 @@ type link struct {
 
 	session   *node.Session // Set once the connection has reached a process.
 	caller    *relay.Caller // Set once the node has accepted the Hello.
+	relays    bool          // Whether the relay has answered.
 	exchanges map[uint64]*check.Exchange
 	up, down  pipe
 	in, out   flow // Its places on the node's link.
@@ -39,6 +40,9 @@ type link struct {
 	closed    bool // At the client's end.
 
 	reassuredAt time.Duration
+
+	requests, responses hold
+	packets             packets
 }
 
 // A pipe is one direction of a link.
@@ -80,13 +84,14 @@ func (l *link) request(r *api.Request) {
 			handle(r)
 		}
 	}
-	l.push(&l.up, r, func() {
+	route := func() {
 		if l.caller != nil && relay.SkipsTurn(r, l.machine.Addr) {
 			l.process.relay.post(arrive(l.forward))
 		} else {
 			l.process.request(requestCost(r), arrive(l.handle))
 		}
-	})
+	}
+	l.requests.pass(func() { l.rationRequest(func() { l.push(&l.up, r, route) }) })
 }
 
 // handle gives an append to the node as a server does, in memory that the node may overwrite.
@@ -140,14 +145,18 @@ func (l *link) SendFlat(a flat.Answer, _ int) {
 }
 
 // Send implements node.Conn.
-func (l *link) Send(r *api.Response) {
+func (l *link) Send(r *api.Response) { l.sendInTurn(r, func() { l.write(r) }) }
+
+// sendInTurn calls write when r may leave.
+func (l *link) sendInTurn(r *api.Response, write func()) {
 	if cpu := l.process.cpu; cpu != nil {
 		cpu.owed += responseCost(r)
 	}
-	l.send(r)
+	l.noteAnswer(r)
+	l.responses.pass(write)
 }
 
-func (l *link) send(r *api.Response) {
+func (l *link) noteAnswer(r *api.Response) {
 	c := l.cluster
 	if c.tracing() {
 		c.Tracef("%v answers %s: %s", l.machine, l.name, describeResponse(r))
@@ -157,8 +166,12 @@ func (l *link) send(r *api.Response) {
 		c.observe(p)
 		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
 	}
+	l.snapshots += min(len(r.Snapshot), 1)
+}
+
+func (l *link) write(r *api.Response) {
 	snapshots := min(len(r.Snapshot), 1)
-	l.snapshots += snapshots
+	l.acknowledge()
 	l.push(&l.down, r, func() {
 		l.snapshots -= snapshots
 		if !l.closed {
@@ -179,7 +192,7 @@ func (l *link) close() {
 		return
 	}
 	l.closed = true
-	l.push(&l.up, new(api.Request), l.end)
+	l.rationRequest(func() { l.push(&l.up, new(api.Request), l.end) })
 }
 
 // reset breaks the link at both ends at once. What is on its way is lost.

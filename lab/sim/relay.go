@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/protocol/flat"
@@ -109,7 +111,21 @@ func (l *link) forward(r *api.Request) {
 }
 
 // SendRelayed implements relay.Client.
-func (l *link) SendRelayed(a *relay.Answer) { l.send(a.Response()) }
+func (l *link) SendRelayed(a *relay.Answer) {
+	r := a.Response()
+	l.relays = true
+	l.noteAnswer(r)
+	l.write(r)
+}
 
-// SendMark implements node.RelayedConn. A turn takes no time here, so nothing overtakes its answers.
-func (l *link) SendMark(r *api.Response) { l.Send(r) }
+// SendMark implements node.RelayedConn. The relay's answers overtake one that is held for an exchange.
+func (l *link) SendMark(r *api.Response) {
+	made := l.cluster.Now()
+	l.sendInTurn(r, func() {
+		if held := l.cluster.Now() - made; l.relays && held > 0 {
+			r = proto.CloneOf(r)
+			r.StalenessUs = relay.Aged(r.StalenessUs, held)
+		}
+		l.write(r)
+	})
+}

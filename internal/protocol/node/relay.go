@@ -28,6 +28,14 @@ type relaying struct {
 	told  relay.Outlook
 	// stuckRenewals is from its last report.
 	stuckRenewals []string
+	// packets is the sum of its reports since the last tick.
+	packets int
+}
+
+func (r *relaying) takePackets() int {
+	packets := r.packets
+	r.packets = 0
+	return packets
 }
 
 // Relay returns the node's relay. No turn may use it.
@@ -43,6 +51,7 @@ func (n *Node) makeRelay(w World) {
 
 func (n *Node) takeReport(r relay.Report) {
 	n.relaying.stuckRenewals = r.StuckRenewals
+	n.relaying.packets += r.Packets
 	for range r.Forwarded {
 		n.host.Count(coverage.Forwarded)
 	}
@@ -60,7 +69,7 @@ func (n *Node) flushRelay() {
 	if r.calls = nil; r.post == nil || n.log == nil {
 		return
 	}
-	outlook := relay.Outlook{From: n.host.From, View: n.detector.View()}
+	outlook := relay.Outlook{From: n.host.From, View: n.detector.View(), Spacing: n.Spacing()}
 	if n.thawLeft == 0 {
 		outlook.FreshUntil = n.lastTick + timing.LongFreeze
 	}

@@ -52,9 +52,9 @@ func Aged(stalenessUs uint64, by time.Duration) uint64 {
 }
 
 // say sends an answer of the relay's own.
-func (c *Caller) say(r *api.Response) {
-	encoded, _ := r.MarshalVT() // The generated code never fails.
-	c.send(r.Id, Answer{encoded: encoded})
-}
+func (c *Caller) say(r *api.Response) { c.send(r.Id, encode(r)) }
 
-func (c *Caller) send(_ uint64, a Answer) { c.client.SendRelayed(c.relay.answers.New(a)) }
+func encode(r *api.Response) Answer {
+	encoded, _ := r.MarshalVT() // The generated code never fails.
+	return Answer{encoded: encoded}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/exchange"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -34,8 +35,10 @@ type Caller struct {
 	relay  *Relay
 	client Client
 	Origin
-	streams []*stream
-	closed  bool
+	streams   []*stream
+	closed    bool
+	exchanges exchange.Link
+	conn      heldConn
 }
 
 // An Origin says whose a caller's requests are.
@@ -44,19 +47,21 @@ type Origin struct {
 	Tenant access.Tenant
 	// SecondHop is set if another relay has sent them.
 	SecondHop bool
+	// Spaced is as in api.Hello.
+	Spaced bool
 }
 
 // An Append is a request that a flat.Decoder has taken, with what the relay needs to know of it.
 type Append struct {
 	flat.Append
-	id    uint64
-	to    string
-	keyed bool
+	id           uint64
+	to           string
+	keyed, hedge bool
 }
 
 // NewAppend returns r, which is the decoded form of a.
 func NewAppend(r *api.Request, a flat.Append) Append {
-	return Append{a, r.Id, r.To, len(r.Write.IdempotencyKey) > 0}
+	return Append{a, r.Id, r.To, len(r.Write.IdempotencyKey) > 0, r.Hedge}
 }
 
 // SkipsTurn reports whether a driver may give a request straight to the Caller, at the node with this address.
@@ -103,14 +108,18 @@ type relayEnd struct {
 
 // NewCaller returns a caller. It touches nothing of the relay's, so the node's turns may call it.
 func (r *Relay) NewCaller(client Client, origin Origin) *Caller {
-	return &Caller{relay: r, client: client, Origin: origin}
+	c := &Caller{relay: r, client: client, Origin: origin}
+	if c.conn.caller = c; origin.Spaced {
+		c.exchanges.Join(&r.exchanges, &c.conn)
+	}
+	return c
 }
 
 // Forward sends r to the member that it names. done, unless it is nil, is
 // called when r has had its last answer, has been cancelled or has been turned away.
 func (c *Caller) Forward(r *api.Request, done func()) {
 	m := peer.Forwarded{Request: r, Bytes: r.SizeVT(), Token: c.Token, Tenant: c.Tenant}
-	if r.IsFlowControl() {
+	if c.exchanges.Asked(r); r.IsFlowControl() {
 		c.steer(m)
 		return
 	}
@@ -120,6 +129,7 @@ func (c *Caller) Forward(r *api.Request, done func()) {
 
 // ForwardAppend is Forward for an append, whose bytes it never looks at.
 func (c *Caller) ForwardAppend(a Append) {
+	c.noteAppend(&a)
 	m := peer.Forwarded{Append: a.Append, Bytes: len(a.Encoded), Token: c.Token, Tenant: c.Tenant}
 	c.forward(header{id: a.id, to: a.to, lane: peer.ForwardedWrites, keyed: a.keyed}, &m, pending{})
 }
@@ -238,6 +248,7 @@ func (r *Relay) channelTo(addr string, lane peer.Lane) (*channel, *relayEnd) {
 // Close ends the caller's subscriptions. Its writes may still be committed.
 func (c *Caller) Close() {
 	c.closed = true
+	c.exchanges.Leave()
 	for len(c.streams) > 0 {
 		c.streams[0].close()
 	}

@@ -26,9 +26,12 @@
 package relay
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/exchange"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -54,12 +57,14 @@ type Outlook struct {
 	View *health.View
 	// FreshUntil is when a request may first have lain in a socket during a long freeze.
 	FreshUntil time.Duration
+	// Spacing is the node's. See spacing.go.
+	Spacing time.Duration
 }
 
 // A Report is what a relay has seen since its last.
 type Report struct {
-	// Forwarded counts requests, and Broken channels.
-	Forwarded, Broken int
+	// Forwarded counts requests, Broken channels, and Packets those of spaced clients.
+	Forwarded, Broken, Packets int
 	// StuckRenewals has the targets to which renewals don't get through.
 	StuckRenewals []string
 }
@@ -72,6 +77,12 @@ type Relay struct {
 	// members has those of the outlook's view, by address.
 	members map[string]*health.Member
 	answers reuse.Slab[Answer]
+
+	exchanges exchange.Schedule
+	// batchedAt is when all channels were last flushed.
+	batchedAt time.Duration
+	// someAppend is for noteAppend.
+	someAppend api.Request
 
 	lastStream uint64
 	// lastFlush is on the node's own clock.
@@ -87,6 +98,7 @@ type Relay struct {
 // New returns a relay, which turns all requests away until it has an Outlook.
 func New(w World) *Relay {
 	r := &Relay{world: w, members: map[string]*health.Member{}, lastFlush: w.Now(), failures: newFailures()}
+	r.someAppend.Write = new(api.Write)
 	r.init(&host.Host{Now: w.Now, Rand: w.Rand}, w.Inflow)
 	return r
 }
@@ -100,6 +112,7 @@ func (r *Relay) Observe(o Outlook) {
 		}
 	}
 	r.outlook, r.host.From = o, o.From
+	r.exchanges.SetSpacing(o.Spacing)
 }
 
 // Receive takes the batches that peer.Envelope.TakeAnswers has returned.
@@ -124,19 +137,20 @@ func (r *Relay) Flush() (next time.Duration) {
 	}
 	r.dropFrozenWrites(now)
 	r.reportRead()
-	r.flush()
+	batchAt, releaseAt := r.flushChannels(now), r.exchanges.Flush(now)
 	r.host.Flush(r.world.Send)
 	if len(r.all) == 0 {
-		return 0
+		return releaseAt
 	}
-	return r.lastTick + timing.Tick
+	next = r.lastTick + timing.Tick
+	return min(next, cmp.Or(batchAt, next), cmp.Or(releaseAt, next))
 }
 
 func (r *Relay) sendReport() {
 	report := r.report
-	report.StuckRenewals = r.stuckRenewals()
+	report.StuckRenewals, report.Packets = r.stuckRenewals(), r.exchanges.TakePackets()
 	isStuck := len(report.StuckRenewals) > 0
-	if report.Forwarded > 0 || report.Broken > 0 || isStuck || r.wasStuck {
+	if report.Forwarded > 0 || report.Broken > 0 || report.Packets > 0 || isStuck || r.wasStuck {
 		r.world.Report(report)
 	}
 	r.report, r.wasStuck = Report{}, isStuck

@@ -19,6 +19,8 @@ type RelayedConn interface {
 type relaying struct {
 	// caller is nil before the Hello. Only the relay may use it.
 	caller *relay.Caller
+	// spaced is set if the client has asked for that.
+	spaced bool
 	// watches has what gives back the charge for each relayed subscription.
 	watches map[uint64]*charge
 }
@@ -41,7 +43,7 @@ func (s *Session) Caller() *relay.Caller {
 		if !direct {
 			client = s.set.addByTurns(s)
 		}
-		s.relaying.caller = s.set.relay.NewCaller(client, relay.Origin{Token: s.token, Tenant: s.tenant, SecondHop: s.forwarded})
+		s.relaying.caller = s.set.relay.NewCaller(client, relay.Origin{Token: s.token, Tenant: s.tenant, SecondHop: s.forwarded, Spaced: s.relaying.spaced})
 	}
 	return s.relaying.caller
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
+	"github.com/harborline/tideline/internal/protocol/exchange"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -43,6 +44,7 @@ type Session struct {
 	lastProducer producerID
 	credits      credit
 	relaying     relaying
+	exchanges    exchange.Link
 	// forwarded is set if the client is another node's.
 	forwarded bool
 	// waiting has the reads that wait for room in the connection, oldest first.
@@ -67,6 +69,7 @@ func (s *Session) Close() {
 		return
 	}
 	s.closed = true
+	s.exchanges.Leave()
 	s.set.rationing.gate.Withdraw(&s.credits.want)
 	if s.relaying.caller != nil {
 		s.set.toRelay(s.relaying.caller.Close)
@@ -96,6 +99,9 @@ func (s *Session) Send(r *api.Response) {
 		r.History = history
 	}
 	s.noteSnapshot(r)
+	if s.exchanges.IsSpaced() {
+		s.exchanges.Sending(r.Id, r.SizeVT())
+	}
 	switch conn, relayed := s.conn.(RelayedConn); {
 	case s.closed:
 	case relayed && s.isMark(r):
@@ -123,11 +129,15 @@ func (s *Session) Fail(r *api.Request, code api.Code, message string) {
 
 // Handle takes a request, which the node may keep.
 func (s *Session) Handle(r *api.Request) {
+	relayed := r.To != "" && r.To != s.set.host.From.Addr
+	if !relayed { // The relay holds its own answers.
+		s.exchanges.Asked(r)
+	}
 	switch {
 	case s.closed:
 	case len(r.Write.GetIdempotencyKey()) > 0 && s.set.node.MayHaveOldInput():
 		s.Fail(r, api.Code_RETRY, relay.TooOldToTell)
-	case r.To != "" && r.To != s.set.host.From.Addr:
+	case relayed:
 		s.forward(r)
 	default:
 		s.serve(r)
@@ -193,5 +203,8 @@ func (s *Session) hello(r *api.Request) {
 	default:
 		s.routed, s.claimed, s.quiet = s.set.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
 		s.Send(&api.Response{Id: r.Id, Writer: s.set.host.From.Addr, Routes: s.set.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
+		if r.Hello.Spaced {
+			s.joinExchanges()
+		}
 	}
 }

@@ -89,8 +89,8 @@ type Config struct {
 	// thread. It lets handlers gather what they have read, and hand it over at once. See Conn.Set.
 	Read func(set int)
 	// Relay, if set, follows the reading in each round of a thread that serves ordinary connections, so at
-	// least once in each tick, and soon after WakeRelay. Several threads may call it at once.
-	Relay func()
+	// least once in each tick, soon after WakeRelay, and when the time that it last returned has passed. Several threads may call it at once.
+	Relay func() (next time.Duration)
 	// Stalls, if set, is told of rounds that are late or long. DescribeTurn, if set, says what
 	// the last turn did. It is called on the protocol thread.
 	Stalls       *stall.Log

@@ -123,3 +123,14 @@ func TestARelayGoesOnDuringALongTurnOfItsNode(t *testing.T) {
 	node.Occupy(200 * time.Millisecond)
 	atMost(s, "wait", s.appendFromEach([]*sim.Client{client}), 50*time.Millisecond)
 }
+
+func TestScarcePacketsMakeARelaysBatchesGrow(t *testing.T) {
+	s := beginThrongOf(t, scarcePackets, func(c *sim.Cluster) *sim.Client { return c.NewClientBehindBalancer(true) })
+	s.Run(1500 * time.Millisecond)
+	p99, _ := s.measure(500 * time.Millisecond)
+	atMost(s.story, "99th percentile of the waits", p99, 100*time.Millisecond)
+
+	s.Unplug(s.Nodes[0])
+	_, longest := s.measure(time.Second)
+	atMost(s.story, "wait for the loss of a node", longest, 250*time.Millisecond)
+}
