@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A session whose only way in is one address, such as a load balancer's, has a forwarder that it did
+// A session whose only way in is one address, such as a load balancer's, has a relay that it did
 // not choose. If that node froze, a new connection might go to it again until the balancer noticed. So
 // the session keeps two links through that address, to different nodes, and each is the other's twin.
 // All work goes by one of them, the main one, so that it shares packets. It moves to the other when
@@ -138,7 +138,7 @@ func (l *link) leaveForTwin(why error) {
 	l.becomeSuspect(l.s.world.Now(), why)
 }
 
-// passToTwin makes l's twin the forwarder for every node that l was that for.
+// passToTwin makes l's twin the relay for every node that l was that for.
 func (l *link) passToTwin() {
 	if twin := l.twin(); twin.healthy() {
 		l.s.twins.main = slices.Index(l.s.twins.pair, twin.node)

@@ -1,11 +1,11 @@
-# One tenant's flood slows other tenants' gRPC and HTTP calls
+# One tenant's flood slowed other tenants' gRPC and HTTP calls
 
-**Open.** Rank 357: A tenant that floods a node with gRPC or HTTP calls slows other tenants' calls of the same kind there, renewals included.
+**How it showed.** A reading of the manual found it. It was part of [another bug](one-tenants-flood-warns-all.md), whose fix left it. How long the wait got on real nodes was not measured.
 
-**How it shows.** A reading of the manual found it. It was part of [another bug](one-tenants-flood-warns-all.md), whose fix left it. How long the wait gets on real nodes was not measured.
+**Cause.** A node has one channel to each writer for each kind of call. Tenants took turns in its queue, but one could fill its whole window. Another's call then couldn't leave until the writer had acknowledged some of the flood.
 
-**Cause.** A node has one channel to each writer for each kind of call. Tenants take turns in its queue, but one may fill its whole window. Another's call then can't leave until the writer has acknowledged some of the flood, and arrives behind the rest of that window.
+**Fix.** Beyond the window there is a reserve of half as much, for tenants with at most a sixteenth of a window waiting. A flood soon has more than that, and so loses the use of it.
 
-**What could be done.** Keep a part of each window for tenants that have nothing in it. No fix has been tried.
+**What is left.** The call still reaches the writer behind the part of the flood that has left, at most 384 KiB of renewals or 6 MiB of writes. A direct client's waits behind a flood in the writer's queue in the same way.
 
-**Test.** `TestAnotherTenantsFloodCostsACallNoRoundTrip` is expected to fail. It counts messages, and no time. It covers renewals and writes, but not reads, or the CPU that a flood takes.
+**Test.** `TestAnotherTenantsFloodCostsACallNoRoundTrip` failed before. It counts messages, and no time.
