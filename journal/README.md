@@ -92,6 +92,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
 - [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
+- [A relay outside the turn, on the forwarder's channels](relay.md)
 - [Retention, trims and deletions all leave stubs in the packs](removing-records.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [Renewals: confirmed in memory, or written to the log](renewals.md)
