@@ -134,6 +134,7 @@ func (r *Relay) Flush() (next time.Duration) {
 		r.tick(now)
 		r.tickWays()
 		r.sendReport()
+		r.answers.Release() // Or an idle relay would keep the envelopes of its last answers.
 	}
 	r.dropFrozenWrites(now)
 	r.reportRead()
