@@ -48,6 +48,18 @@ var clientHeuristics = []Heuristic{
 		story("TestClientsBehindABalancerRideThroughTheLossOfAnyNode"), []Edit{
 			{"clientcore/twin.go", "if !s.isBehindOneAddress() {", "if true {"},
 		}},
+	{"leave-slow-relay", "a slow node delays its relayed clients' work for every shard",
+		story("TestASlowNodeLosesItsRelayedClientsWithItsShards"), []Edit{
+			{"clientcore/routes.go", "s.leaveRelievedTwin()", ""},
+		}},
+	{"leave-failed-relay", "a patient client stays with a dead relay long after its shards have moved",
+		story("TestARelayedClientWaitsLittleLongerForASilentNodeThanADirectOne"), []Edit{
+			{"clientcore/routes.go", "s.leaveRelievedTwin()", ""},
+		}},
+	{"one-relay", "a client's work goes by both twins, in more packets, and the loss of either holds it up",
+		story("TestARelayedClientSendsAllItsWorkByOneNode"), []Edit{
+			{"clientcore/detour.go", "main.healthy() && !n.scoutsWidely", "false"},
+		}},
 	{"hedge-budget", "a cluster that answers late is sent every write twice",
 		sessionTest("TestHedgesAreASmallPartOfTheWritesHoweverOftenTheWriterIsSilent"), []Edit{
 			{"clientcore/hedge.go", "b.left -= cost", ""},
@@ -114,7 +126,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
-			{"protocol/session/forwarding.go", "if s.forwarded || (set.detector.View().Reachable(target.ID) && !set.channels.Troubled()) {", "if true {"},
+			{"protocol/relay/ways.go", "if c.SecondHop || (target.Reachable && len(c.relay.failedAt) == 0) {", "if true {"},
 		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{
