@@ -68,7 +68,9 @@ func TestAMemberIsResumedAtAnotherNodeAndItsEarlierCallEnds(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
 	request := &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 600_000, MaxEvents: 1}
-	c.run("append", "s", "one", "two", "three")
+	for _, event := range []string{"one", "two", "three"} {
+		c.run("append", "s", event)
+	}
 	old, err := callConsume(ctx, t, c.addrs[0], request)
 	check(t, err)
 	one := old.next()
