@@ -126,6 +126,8 @@ const (
 	RunAck_HOLDS RunAck_Kind = 11
 	// The member is about to begin the run in subject, which is in quarantine.
 	RunAck_TRYING RunAck_Kind = 12
+	// The event at the offset next has failed after count earlier failures. This has shard, stream, error and retry_after_ms.
+	RunAck_RECAP_FAILED RunAck_Kind = 13
 )
 
 // Enum value maps for RunAck_Kind.
@@ -144,6 +146,7 @@ var (
 		10: "DRAINING",
 		11: "HOLDS",
 		12: "TRYING",
+		13: "RECAP_FAILED",
 	}
 	RunAck_Kind_value = map[string]int32{
 		"HANDLED":      0,
@@ -159,6 +162,7 @@ var (
 		"DRAINING":     10,
 		"HOLDS":        11,
 		"TRYING":       12,
+		"RECAP_FAILED": 13,
 	}
 )
 
@@ -777,7 +781,9 @@ type Receipt struct {
 	History uint64                 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 	Stream  string                 `protobuf:"bytes,5,opt,name=stream,proto3" json:"stream,omitempty"`
 	// The first event's offset, and then each next one's distance from the last.
-	Steps         []uint64 `protobuf:"varint,6,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	Steps []uint64 `protobuf:"varint,6,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	// How often the first has failed.
+	Failures      uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +860,13 @@ func (x *Receipt) GetSteps() []uint64 {
 	return nil
 }
 
+func (x *Receipt) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
 var File_api_groups_proto protoreflect.FileDescriptor
 
 const file_api_groups_proto_rawDesc = "" +
@@ -916,7 +929,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\aBARRIER\x10\x04\x12\t\n" +
 	"\x05SAVED\x10\x05\x12\r\n" +
 	"\tCOMMITTED\x10\x06\x12\v\n" +
-	"\aPROCEED\x10\a\"\xbc\x03\n" +
+	"\aPROCEED\x10\a\"\xce\x03\n" +
 	"\x06RunAck\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.RunAck.KindR\x04kind\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
@@ -928,7 +941,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\asubject\x18\b \x01(\x04R\asubject\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12$\n" +
 	"\x0eretry_after_ms\x18\n" +
-	" \x01(\rR\fretryAfterMs\"\xad\x01\n" +
+	" \x01(\rR\fretryAfterMs\"\xbf\x01\n" +
 	"\x04Kind\x12\v\n" +
 	"\aHANDLED\x10\x00\x12\f\n" +
 	"\bRELEASED\x10\x01\x12\n" +
@@ -945,14 +958,16 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x12\t\n" +
 	"\x05HOLDS\x10\v\x12\n" +
 	"\n" +
-	"\x06TRYING\x10\f\"\xa2\x01\n" +
+	"\x06TRYING\x10\f\x12\x10\n" +
+	"\fRECAP_FAILED\x10\r\"\xbe\x01\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.tideline.v1.Run.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06stream\x18\x05 \x01(\tR\x06stream\x12\x14\n" +
-	"\x05steps\x18\x06 \x03(\x04R\x05stepsB$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"\x05steps\x18\x06 \x03(\x04R\x05steps\x12\x1a\n" +
+	"\bfailures\x18\a \x01(\rR\bfailuresB$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_groups_proto_rawDescOnce sync.Once

@@ -7511,6 +7511,7 @@ type ConsumeRequest_Resume struct {
 	// Begin no batch of an earlier call once you have made this one.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The receipt of each batch that no Acknowledge is known to have named. Acknowledge them under the same ids.
+	// A stream has at most one: its next batch shows that the last one's Acknowledge has arrived.
 	InHand [][]byte `protobuf:"bytes,3,rep,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
 	// Batches that you have lately acknowledged, of each stream the last. The node may have failed before that
 	// was saved, and these keep their events from coming again.

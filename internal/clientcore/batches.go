@@ -36,15 +36,21 @@ type RetryError struct {
 func (e *RetryError) Error() string { return e.Err.Error() }
 func (e *RetryError) Unwrap() error { return e.Err }
 
-// A failure is that of the event at offset.
+// A failure is that of the event at offset, which had failed so many times before.
 type failure struct {
+	kind    api.Run_Kind
 	offset  uint64
+	before  uint32
 	text    string
 	afterMs uint32
 }
 
-func failureOf(e *api.Entry, why error) *failure {
-	f := &failure{offset: e.Offset, text: api.FailureText(why.Error())}
+// failureOf describes that of a batch's event at an index.
+func failureOf(b *Batch, index int, why error) *failure {
+	f := &failure{kind: b.Kind, offset: b.Entries[index].Offset, text: api.FailureText(why.Error())}
+	if index == 0 {
+		f.before = b.Failures
+	}
 	if retry, ok := errors.AsType[*RetryError](why); ok {
 		after := min(max(retry.After, 1), api.MaxRetryAfter)
 		f.afterMs = uint32((after-1)/time.Millisecond + 1)
@@ -52,9 +58,25 @@ func failureOf(e *api.Entry, why error) *failure {
 	return f
 }
 
+// failures returns how often the run's next event has failed, as far as its writer knows.
+func (r *run) failures() uint32 {
+	if r.next == 0 {
+		return r.first.Failures
+	}
+	return 0
+}
+
+// bringsUncountedFailure reports whether the run's next event is one whose failure has been lost with a writer or a link.
+func (st *memberStream) bringsUncountedFailure() bool {
+	f := st.failure
+	return f != nil && len(st.queue) > 0 && st.queue[0].Offset == f.offset && st.run.first.Kind == f.kind && st.run.failures() <= f.before
+}
+
 func (st *memberStream) reportFailure() {
 	r, f := st.run, st.failure
-	st.failure = nil
+	if f.kind != api.Run_EVENTS { // A parked event's count begins anew, so it can't show whether this one has been counted.
+		st.failure = nil
+	}
 	st.endRun()
 	r.seat.say(&api.RunAck{Kind: api.RunAck_FAILED, Run: r.id, Next: r.next, Error: f.text, RetryAfterMs: f.afterMs})
 }
@@ -88,9 +110,7 @@ func (m *Member) Take(most int) *Batch {
 		b := &Batch{Kind: r.first.Kind, Shard: r.first.Shard, History: m.history, stream: st, run: r, epoch: r.first.Epoch, takenAt: m.s.world.Now()}
 		b.Entries = st.dequeue(min(most, len(st.queue)))
 		b.charge = charge{cost: costOf(b.Entries), window: r.seat}
-		if r.next == 0 {
-			b.Failures = r.first.Failures
-		}
+		b.Failures = r.failures()
 		st.busy, st.failure = true, nil
 		m.inHand.add(b)
 		if !m.config.Relays {
@@ -116,8 +136,8 @@ func (m *Member) Done(b *Batch, n int, why error) {
 	st.busy = false
 	st.noteHandled(b.Kind, b.Entries[:n])
 	failed := why != nil && len(rest) > 0
-	if failed { // If the run has been replaced, the one that brings the event again reports it.
-		st.failure = failureOf(rest[0], why)
+	if failed {
+		st.failure = failureOf(b, n, why)
 	}
 	if r != nil && st.run == r {
 		switch {

@@ -9,7 +9,8 @@ import (
 
 // Receipt returns that of a batch, without an id.
 func (b *Batch) Receipt() *api.Receipt {
-	receipt := &api.Receipt{Kind: b.Kind, Shard: b.Shard, History: b.History, Stream: b.Entries[0].Name, Steps: make([]uint64, len(b.Entries))}
+	receipt := &api.Receipt{Kind: b.Kind, Shard: b.Shard, History: b.History, Stream: b.Entries[0].Name, Failures: b.Failures}
+	receipt.Steps = make([]uint64, len(b.Entries))
 	last := uint64(0)
 	for i, e := range b.Entries {
 		receipt.Steps[i], last = e.Offset-last, e.Offset
@@ -31,7 +32,7 @@ func (m *Member) Adopt(receipt *api.Receipt) *Batch {
 	if st.busy {
 		return nil
 	}
-	b := &Batch{Kind: receipt.Kind, Shard: receipt.Shard, History: m.history, stream: st, takenAt: m.s.world.Now()}
+	b := &Batch{Kind: receipt.Kind, Shard: receipt.Shard, History: m.history, Failures: receipt.Failures, stream: st, takenAt: m.s.world.Now()}
 	offset := uint64(0)
 	for _, step := range receipt.Steps {
 		offset += step

@@ -26,7 +26,7 @@ type memberStream struct {
 	// replayed has the parked events that it has handled, until that is committed. confirms is as in its last run.
 	replayed []uint64
 	confirms bool
-	// failure is one that no run was there to report.
+	// failure is how its last batch ended, or nil. It is reported again if that is lost.
 	failure *failure
 	// busy is set while a batch is in hand, and ready while it is in Member.ready.
 	busy, ready bool
@@ -140,7 +140,7 @@ func (m *Member) review(st *memberStream) {
 	}
 	st.skipRepeats()
 	switch {
-	case st.failure != nil && len(st.queue) > 0 && st.queue[0].Offset == st.failure.offset:
+	case st.bringsUncountedFailure():
 		st.reportFailure()
 	case r.recalled:
 		st.endRun()

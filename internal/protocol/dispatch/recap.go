@@ -85,3 +85,40 @@ func (s *stream) passRecapped() bool {
 	}
 	return n > 0
 }
+
+// recapFailure takes a member's word that an event has failed. Without it, a member that gave
+// the stream up after a failover would have that event tried again at once, whatever pause it had asked for.
+func (d *dispatcher) recapFailure(ack *api.RunAck) {
+	s := d.streams[ack.Stream]
+	if s == nil && d.isDormant(ack.Stream) {
+		s = d.stream(ack.Stream)
+	}
+	if s != nil && s.lacks(ack) {
+		s.recappedFailure = &api.RunAck{Next: ack.Next, Count: ack.Count, Error: api.FailureText(ack.Error), RetryAfterMs: ack.RetryAfterMs}
+		s.wake()
+	}
+}
+
+// lacks reports whether a failure is of an event in the backlog, and has yet to be counted.
+func (s *stream) lacks(failure *api.RunAck) bool {
+	offset := record.Offset(failure.Next)
+	return offset < s.End && (s.From < offset || s.From == offset && s.Failures <= failure.Count)
+}
+
+// takeRecappedFailure counts it once nobody holds the stream, and reports whether the stream must wait.
+func (s *stream) takeRecappedFailure() bool {
+	f := s.recappedFailure
+	if f == nil || s.holder != nil {
+		return false
+	}
+	if s.lacks(f) && s.From < record.Offset(f.Next) && len(s.cached) == 0 { // Only a read tells which event is the first.
+		s.wantRead()
+		return true
+	}
+	s.recappedFailure = nil
+	if !s.lacks(f) || s.From != record.Offset(f.Next) {
+		return false
+	}
+	s.failUnsent(sent{offset: s.From, timeMs: s.TimeMs}, false, f.Error, f.RetryAfterMs)
+	return true
+}

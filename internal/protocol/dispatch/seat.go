@@ -169,6 +169,12 @@ func (s *Seat) Acknowledge(acks []*api.RunAck) {
 					committed = append(committed, &api.RunAck{Kind: ack.Kind, Stream: strings.Clone(ack.Stream), Next: ack.Next})
 				}
 			}
+		case api.RunAck_RECAP_FAILED:
+			for _, d := range s.group.dispatchers {
+				if uint32(d.shard.id) == ack.Shard && s.member != nil {
+					d.recapFailure(ack)
+				}
+			}
 		case api.RunAck_HOLDS:
 			if d := s.dispatcherOf(ack); d != nil {
 				d.noteHold(ack.Stream, s.member)

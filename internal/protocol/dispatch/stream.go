@@ -41,6 +41,8 @@ type stream struct {
 	unread record.Offset
 	// recapped is the offset below which a member has said that it is through. See recap.go.
 	recapped record.Offset
+	// recappedFailure is one that may not have been counted, or nil.
+	recappedFailure *api.RunAck
 	// afterGap is the number of a gap that must be committed before the stream goes on. The next writer's disk
 	// may still have the missed events, and would pass them in silence once a member had handled a later one.
 	afterGap uint64
@@ -115,6 +117,7 @@ func (s *stream) advance() {
 		s.recall()
 	case s.reading || s.restsUntil != 0 || awaitsCommit:
 	case s.passRecapped(): // A member that leaves waits for this, so it needs no seat.
+	case s.takeRecappedFailure():
 	case s.move(owner):
 	case owner == nil || owner.seat == nil:
 	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.isStuck() || len(s.replays) > 0):
@@ -245,6 +248,13 @@ func (s *stream) fail(failed sent, isReplay bool, text string, delayMs uint32) {
 	if !s.mayPark(*failures) || !s.park(failed, isReplay, text) {
 		s.rest(s.pauseAfter(*failures))
 	}
+}
+
+// failUnsent is fail for an event that may be in memory, where parking would not pass it.
+func (s *stream) failUnsent(failed sent, isReplay bool, text string, delayMs uint32) {
+	s.dropCache()
+	s.unread = s.From
+	s.fail(failed, isReplay, text, delayMs)
 }
 
 // pauseAfter returns how long an event waits for its next try, once it has failed at least once.

@@ -78,7 +78,5 @@ func (s *stream) outliveHolder() {
 	if !alone || !had.begun || !had.isReplay && had.suspect.offset != s.From {
 		return
 	}
-	s.dropCache() // Parking passes the first event, which must not be among those in memory.
-	s.unread = s.From
-	s.fail(had.suspect, had.isReplay, diedText, 0)
+	s.failUnsent(had.suspect, had.isReplay, diedText, 0)
 }

@@ -278,14 +278,26 @@ func TestAHandlersDelayOutlivesItsWriter(t *testing.T) {
 	s.expect(pause >= 10*time.Second && pause < 11*time.Second && starts[1].failures == 1, "the retry came after %v, with %d failures", pause, starts[1].failures)
 }
 
-func TestATaskThatFailsAfterAFailoverIsCounted(t *testing.T) {
-	s := beginTasks(t, sim.Config{}, 1, 4)
-	s.members[0].RetryAfter = 3 * time.Second
-	s.assign(job(0), "3s once in vain", time.Second)
-	s.Writer(0).Crash()
-	s.AwaitConsumed(s.group)
-	starts := s.starts[job(0)]
-	s.expect(starts[1].at-starts[0].at >= 6*time.Second && starts[1].failures == 1, "the retry came after %v, with %d failures", starts[1].at-starts[0].at, starts[1].failures)
+func TestAFailureBesideAFailoverIsCountedOnce(t *testing.T) {
+	for name, try := range map[string]struct {
+		crashAfter time.Duration
+		drains     bool
+	}{"during the task": {0, false}, "just after it": {3*time.Second + 5*time.Millisecond, false}, "in a drain": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := beginTasks(t, sim.Config{}, 2, 4)
+			k := s.assign(job(0), "3s once in vain", time.Second)
+			k.RetryAfter = 3 * time.Second
+			if try.drains {
+				k.Drain()
+			}
+			s.Run(try.crashAfter)
+			s.Writer(0).Crash()
+			s.AwaitConsumed(s.group)
+			starts := s.starts[job(0)]
+			took := starts[1].at - starts[0].at
+			s.expect(took >= 6*time.Second && starts[1].failures == 1, "the retry came after %v, with %d failures", took, starts[1].failures)
+		})
+	}
 }
 
 func TestConcurrencyIsAsSetUntilTheBudgetIsSpent(t *testing.T) {
