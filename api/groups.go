@@ -18,6 +18,7 @@ const (
 	OpGetGroup      = "group.get"
 	OpListGroups    = "group.list"
 	OpGroupLag      = "group.lag"
+	OpListPending   = "group.pending"
 	OpListParked    = "group.parked"
 	OpRetryParked   = "group.retry"
 	OpDiscardParked = "group.discard"
@@ -31,6 +32,8 @@ const (
 	GroupWindow = 4096
 	// MaxParked bounds its parked events in one shard. Beyond that, failing events go on being retried.
 	MaxParked = 1024
+	// MaxPending bounds the streams in a list of pending ones.
+	MaxPending = 1000
 	// MaxFailureBytes is how much of a failure's text is kept.
 	MaxFailureBytes = 256
 	// MaxRetryAfter is the longest pause that a handler can ask for. Its stream keeps a place in the window meanwhile.
@@ -100,4 +103,9 @@ func (l *GroupLag) Add(other *GroupLag) {
 	l.FullWindows += other.FullWindows
 	l.FullShards += other.FullShards
 	l.OldestMs = min(cmp.Or(l.OldestMs, other.OldestMs), cmp.Or(other.OldestMs, l.OldestMs))
+}
+
+// ComparePending puts the stream with the older event first.
+func ComparePending(a, b *PendingStream) int {
+	return cmp.Or(cmp.Compare(a.OldestMs, b.OldestMs), cmp.Compare(a.Stream, b.Stream))
 }

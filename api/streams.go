@@ -33,6 +33,8 @@ const (
 	// MaxShardTrimBytes bounds what a shard remembers of trimmed and deleted streams. Each takes TrimBytes more than its name.
 	MaxShardTrimBytes = 4 << 20
 	TrimBytes         = 64
+	// SpareTrimBytes is room beyond that for namespaces which have under a quarter as much, so that one can't keep the others from erasing.
+	SpareTrimBytes = 1 << 20
 	// HeadsKeptFor is how long a conditional append stays exact after retention has removed the stream's last event.
 	HeadsKeptFor = 30 * 24 * time.Hour
 	// MaxListedStreams is the most streams in one page of a listing.

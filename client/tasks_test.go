@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -76,5 +77,33 @@ func TestAHandlerSeesItsAttemptAndChoosesItsPause(t *testing.T) {
 	})()
 	if got := <-waited; got < pause {
 		t.Errorf("the retry came after %v", got)
+	}
+}
+
+func TestPendingSaysWhichStreamsRunWaitAndFail(t *testing.T) {
+	t.Parallel()
+	const waiting = 100
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	m := must(c.Join(ctx, name, name, client.ConsumeOptions{}))
+	must(c.Append(ctx, name+"failing", nil))
+	must(m.Next(ctx, 1)).Fail(0, client.RetryAfter(time.Hour, errors.New("no such customer")))
+	must(c.Append(ctx, name+"running", nil))
+	must(m.Next(ctx, 1))
+	for i := range waiting {
+		must(c.Append(ctx, fmt.Sprint(name, i), nil))
+	}
+	want := map[string]int{"FAILING 1 no such customer": 1, "RUNNING 1 ": 1, "WAITING 0 ": waiting}
+	for got := map[string]int{}; !maps.Equal(got, want); time.Sleep(20 * time.Millisecond) {
+		streams, err := c.Pending(ctx, name)
+		if err != nil {
+			t.Fatalf("the streams are %v: %v", got, err)
+		}
+		clear(got)
+		for _, s := range streams {
+			if s.Member == m.Name() {
+				got[fmt.Sprint(s.State, " ", s.Attempts, " ", s.LastError)]++
+			}
+		}
 	}
 }

@@ -91,6 +91,8 @@ func advice(err error) string {
 		return "Use a cursor exactly as this cluster gave it, or leave it out."
 	case errors.Is(err, client.ErrStateFull) && strings.Contains(err.Error(), "MiB of fences"):
 		return "`tideline fence list` shows the fences, and `tideline fence remove` removes one."
+	case errors.Is(err, client.ErrStateFull) && strings.Contains(err.Error(), "trimmed and deleted streams"):
+		return "`tideline namespace list` shows the retentions, and `tideline namespace set` changes one."
 	case errors.Is(err, client.ErrNoGroup), errors.Is(err, client.ErrStateFull) && strings.Contains(err.Error(), "another group"):
 		return "`tideline groups` shows the groups."
 	case errors.Is(err, client.ErrStateFull):

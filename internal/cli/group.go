@@ -12,16 +12,16 @@ import (
 
 func newGroupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "group (create | set | reset | delete | parked | retry | discard)",
+		Use:   "group (create | set | reset | delete | pending | parked | retry | discard)",
 		Short: "Manage a consumer group, and its parked events",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return usagef("say create, set, reset, delete, parked, retry or discard; `tideline groups` shows the groups")
+			return usagef("say create, set, reset, delete, pending, parked, retry or discard; `tideline groups` shows the groups")
 		},
 	}
 	new(clientFlags).add(cmd)
 	cmd.AddCommand(
-		newGroupCreateCommand(), newGroupSetCommand(), newGroupResetCommand(),
+		newGroupCreateCommand(), newGroupSetCommand(), newGroupResetCommand(), newGroupPendingCommand(),
 		groupCommand("delete GROUP", "Remove a group that has no members, and its progress", "deleted", (*client.Client).DeleteGroup),
 		newParkedCommand("parked", "List a group's parked events", (*client.Client).Parked),
 		newParkedCommand("retry", "Have parked events delivered again", (*client.Client).RetryParked),

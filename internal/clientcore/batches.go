@@ -113,6 +113,7 @@ func (m *Member) Take(most int) *Batch {
 		b.Failures = r.failures()
 		st.busy, st.failure = true, nil
 		m.inHand.add(b)
+		m.begun = true
 		if !m.config.Relays {
 			m.leaveWindow(b)
 		}

@@ -11,7 +11,8 @@ import (
 // A member tells its nodes when it has been without a free slot for a while, which streams wait for one, and when it has
 // room again. They then move those streams to members with room: see dispatch/balance.go.
 
-// maxOffered bounds the streams that a member reports as waiting. Behind quick handlers, more would only be more messages.
+// maxOffered bounds the streams that a member reports as waiting while it keeps beginning
+// batches. Behind such quick handlers, more would only be more messages.
 const maxOffered = 64
 
 // slots is a member's part in that.
@@ -27,6 +28,8 @@ type slots struct {
 	owesRoom bool
 	looking  timer
 	lookedAt time.Duration
+	// begun is set if it has taken a batch since it last reported waiting streams.
+	begun bool
 }
 
 // SetFree says how many more batches the driver could begin now. It must follow each change, also by Take and Done.
@@ -130,10 +133,17 @@ func (m *Member) pruneReady() {
 }
 
 func (m *Member) offerWaiting() {
-	for _, st := range m.ready[:min(len(m.ready), maxOffered)] {
+	offered := m.ready
+	if m.begun && len(offered) > maxOffered {
+		offered = offered[:maxOffered]
+		m.s.timers.set(&m.looking, m.lookedAt+timing.SlotPatience)
+	}
+	m.begun = false
+	for _, st := range offered {
 		if r := st.run; !r.waits && !r.proceeds {
 			r.waits = true
 			r.seat.notes = append(r.seat.notes, &api.RunAck{Kind: api.RunAck_WAITING, Subject: r.id})
+			r.seat.flushIfDue()
 		}
 	}
 	for _, t := range m.seats {

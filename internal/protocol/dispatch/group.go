@@ -125,7 +125,7 @@ func (g *group) register(r *api.Response) {
 
 func (g *group) enrol(in *api.Instance, known *member) {
 	if known == nil || known.incarnation != in.Incarnation {
-		known = &member{incarnation: in.Incarnation, generation: api.GenerationOf(in.Meta)}
+		known = &member{name: in.Instance, incarnation: in.Incarnation, generation: api.GenerationOf(in.Meta)}
 	}
 	if term := api.TermOf(in.Meta); term != known.term {
 		known.term, known.termAt = term, api.RevisionOf(in)

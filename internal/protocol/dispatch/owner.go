@@ -28,6 +28,7 @@ const barriersPerSweep = 32
 
 // A member is one incarnation.
 type member struct {
+	name                    string
 	incarnation, generation uint64
 	// term is as under api.TermKey, and termAt a revision that has it.
 	term, termAt uint64

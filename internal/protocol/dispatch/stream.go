@@ -50,8 +50,9 @@ type stream struct {
 	returned bool
 	// ration bounds the events of a run, unless it is 0. It is for a member that has dropped some for want of room.
 	ration int
-	// delayMs is the pause that the handler asked for at the last failure, or 0.
-	delayMs uint32
+	// delayMs is the pause that the handler asked for at the last failure, or 0. lastError is what that said.
+	delayMs   uint32
+	lastError string
 	parking
 	loan
 	queueing
@@ -242,6 +243,7 @@ func (s *stream) fail(failed sent, isReplay bool, text string, delayMs uint32) {
 		failures = &s.replayFailures
 	}
 	*failures++
+	s.lastError = api.FailureText(text)
 	s.delayMs = min(delayMs, uint32(api.MaxRetryAfter.Milliseconds()))
 	s.d.noteChange(s)
 	s.d.unsaved = true

@@ -48,6 +48,13 @@ type Driver interface {
 	Committed(group string, c *Change, offset record.Offset)
 	// Lag answers for a generation of a group, or says why it can't.
 	Lag(group string, ref *api.GroupRef) (*api.GroupLag, api.Code)
+	// Pending is like Lag.
+	Pending(group string, ref *api.GroupRef) (*api.PendingStreams, api.Code)
+}
+
+// AsksTheDriver reports whether a look-up does, and so has its node follow the group.
+func AsksTheDriver(l *api.Lookup) bool {
+	return l.Command.GetOperation() == api.OpGroupLag || l.Command.GetOperation() == api.OpListPending
 }
 
 func (l *Ledger) used() *fairshare.Account {
@@ -149,13 +156,19 @@ func (p *Progress) picked(ref *api.GroupRef) []Parked {
 	})
 }
 
-// Lookup lists a group's parked events, or gives its lag.
+// Lookup lists a group's parked events or pending streams, or gives its lag.
 func (l *Ledger) Lookup(lookup *api.Lookup, answer *api.Response) {
 	ref, _ := decodeRef(lookup.Command) // CheckRef has decoded it.
 	if lookup.Command.Operation == api.OpGroupLag {
 		var lag *api.GroupLag
 		lag, answer.Code = l.Driver.Lag(lookup.Filter.Name, ref)
 		answer.Result, _ = lag.MarshalVT() // It can't fail.
+		return
+	}
+	if lookup.Command.Operation == api.OpListPending {
+		var pending *api.PendingStreams
+		pending, answer.Code = l.Driver.Pending(lookup.Filter.Name, ref)
+		answer.Result, _ = pending.MarshalVT() // It can't fail.
 		return
 	}
 	var list api.ParkedEvents

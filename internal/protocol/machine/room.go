@@ -59,10 +59,13 @@ func (r *Room) Fits(c Charge) bool { return r.Projected().Fits(c.Tenant, c.Bytes
 
 // Reserve makes room for an entry to be replaced, and reports whether there was any.
 // A change that doesn't make the entry larger always has room.
-func (r *Room) Reserve(from, to Charge) bool {
+func (r *Room) Reserve(from, to Charge) bool { return r.ReserveWithin(from, to, r.limit) }
+
+// ReserveWithin is Reserve under another limit.
+func (r *Room) ReserveWithin(from, to Charge, limit int) bool {
 	used := r.Projected()
 	used.Add(from.Tenant, -from.Bytes)
-	fits := to.Bytes <= from.Bytes || r.Fits(to)
+	fits := to.Bytes <= from.Bytes || used.Fits(to.Tenant, to.Bytes, limit)
 	if !fits {
 		to = from
 	}

@@ -28,6 +28,8 @@ var groupRows = slices.Concat([]*Operation{
 
 	{Name: "measure a group's lag", Is: Query(api.OpGroupLag), Machine: groups.Ledgers, Check: groups.CheckRef,
 		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads},
+	{Name: "list pending streams", Is: Query(api.OpListPending), Machine: groups.Ledgers, Check: groups.CheckRef,
+		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads, Since: api.ClusterVersion4},
 	{Name: "list parked events", Is: Query(api.OpListParked), Machine: groups.Ledgers, Check: groups.CheckRef,
 		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads},
 	unparks("retry parked events", api.OpRetryParked),

@@ -48,6 +48,7 @@ func (set *Set) DescribeExpiry(status *api.NodeStatus) {
 // Describe adds each shard, the leases, the namespaces and the groups to a status, and advice about unconfirmed state.
 func (set *Set) Describe(status *api.NodeStatus) {
 	set.describeUnconfirmed(status)
+	set.describeTrims(status)
 	for _, s := range set.shards {
 		status.Shards = append(status.Shards, s.status(set.host.Map))
 		if s.registry.Leases != nil {

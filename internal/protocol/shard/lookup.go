@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
+	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -33,7 +34,7 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 			s.listUnsure(session, r, answer, s.unsureChanges)
 		case l.Command.GetOperation() == api.OpRemoved:
 			s.listRemoved(session, r, answer)
-		case l.Command.GetOperation() == api.OpGroupLag && !s.set.groups.Follow(session.Tenant(), l.Filter.Name):
+		case groups.AsksTheDriver(l) && !s.set.groups.Follow(session.Tenant(), l.Filter.Name):
 			session.Fail(r, api.Code_BUSY, dispatch.TooManyUnknownGroups)
 		case op.Machine == nil:
 			s.lookUpStreams(session, r, answer)

@@ -19,6 +19,16 @@ func (s *shard) startStreams() {
 	s.History.Trims, s.History.Remember = trims, s.set.tuning.Remember
 }
 
+// describeTrims gives advice and reports no problem, which would hold up a rolling restart for one tenant's trouble.
+func (set *Set) describeTrims(status *api.NodeStatus) {
+	nearlyFull := func(s *shard) bool {
+		return s.IsWriter() && s.machine(streams.Definition).(*streams.Machine).NearlyFull()
+	}
+	if slices.ContainsFunc(set.shards, nearlyFull) {
+		status.Advice = append(status.Advice, streams.NearlyFullAdvice)
+	}
+}
+
 // Floors implements watch.Log.
 func (s *shard) Floors() record.Floors { return s.Info().Floors() }
 

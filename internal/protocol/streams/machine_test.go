@@ -2,10 +2,12 @@ package streams
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -73,5 +75,42 @@ func TestAForgottenTrimStillHidesItsEvents(t *testing.T) {
 	}
 	if restore(); len(replica.All()) != 0 || replica.Of("orders").Before != 6 {
 		t.Errorf("the replica has the trims %v, and the stream begins at %d", replica.All(), replica.Of("orders").Before)
+	}
+}
+
+// fill deletes streams under a prefix until one is refused, or so many have been, and returns how many were.
+func (w *writer) fill(prefix string, most int) (deleted int) {
+	for deleted < most && w.delete(fmt.Sprintf("%s%0180d", prefix, deleted)) == api.Code_OK {
+		deleted++
+	}
+	return deleted
+}
+
+func TestANamespaceThatFillsTheRoomLeavesSomeForTheOthersAndIsReported(t *testing.T) {
+	w := newWriter()
+	w.floors = record.Floors{{}, {Prefix: "runs/"}, {Prefix: "users/"}}
+	if w.fill("runs/", 1000); w.NearlyFull() {
+		t.Error("a thousand deletions are reported")
+	}
+	if w.fill("runs/", math.MaxInt); !w.NearlyFull() {
+		t.Error("a full room is not reported")
+	}
+	if users, others := w.fill("users/", math.MaxInt), w.fill("other/", 1); users < 1000 || others != 1 {
+		t.Errorf("two other namespaces could delete %d and %d streams", users, others)
+	}
+}
+
+func TestDeletionsNeverRunOut(t *testing.T) {
+	if knownbug.Expect(t, "deletions-run-out", `refused after \d+ deletions`) {
+		return
+	}
+	const deletions = 100_000
+	w := newWriter()
+	w.Retained = func() (record.Floors, record.Offset) { return w.floors, w.next } // Each is purged at once, and kept for ever.
+	for round := range deletions / 1000 {
+		if deleted := w.fill(fmt.Sprint("runs/", round, "/"), 1000); deleted < 1000 {
+			t.Fatalf("refused after %d deletions", 1000*round+deleted)
+		}
+		w.Sweep(0)
 	}
 }

@@ -8,13 +8,13 @@ package streams
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
@@ -42,6 +42,8 @@ type Machine struct {
 	log     machine.Log
 	// swept is the floors that the trims were last held against.
 	swept record.Floors
+	// census is nil until the room has been full.
+	census *census
 }
 
 type state struct {
@@ -51,6 +53,8 @@ type state struct {
 	used   fairshare.Account
 	// end is the offset after the latest trim's record.
 	end record.Offset
+	// lastTenant is charged for that trim.
+	lastTenant access.Tenant
 	// forgotten has the floors below which trims were dropped. They stand in for those trims, since this node's map may have lower floors.
 	forgotten record.Floors
 }
@@ -92,8 +96,11 @@ func (s *state) set(stream string, t record.Trim) {
 	machine.Exchange(&s.used, charge(stream, s.trims[stream]), charge(stream, t))
 	if t.Before == 0 {
 		delete(s.trims, stream)
-	} else {
-		s.trims[stream], s.end = t, max(s.end, t.At+1)
+		return
+	}
+	s.trims[stream] = t
+	if t.At >= s.end {
+		s.end, s.lastTenant = t.At+1, t.Tenant
 	}
 }
 
@@ -164,7 +171,7 @@ func (m *Machine) trim(w machine.Write, kind record.Kind, before record.Offset) 
 	if old.Before == 0 {
 		t.Tenant = w.Tenant
 	}
-	if !m.room.Reserve(charge(w.Name, old), charge(w.Name, t)) {
+	if !m.reserve(w.Name, charge(w.Name, old), charge(w.Name, t)) {
 		return machine.Refuse(api.Code_STATE_FULL)
 	}
 	m.pending.Set(w.Name, w.Offset, t)
@@ -173,9 +180,6 @@ func (m *Machine) trim(w machine.Write, kind record.Kind, before record.Offset) 
 
 // Frees implements machine.Freer.
 func (m *Machine) Frees(w machine.Write) bool { return m.trims[w.Name].Before == 0 }
-
-var fullReason = fmt.Sprintf("a shard remembers %d MiB of trimmed and deleted streams, and a tenant no more than it leaves free."+
-	" Each is remembered until its namespace's retention has passed: wait for that, or shorten it", api.MaxShardTrimBytes>>20)
 
 // Explain implements machine.Explainer.
 func (m *Machine) Explain(w *api.Write) machine.Explanation {
