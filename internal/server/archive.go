@@ -18,11 +18,11 @@ const (
 )
 
 // openArchive returns nil if the node has none. The archive serves until ctx ends.
-func (c Config) openArchive(ctx context.Context, run func(work, done func())) (history.Archive, error) {
+func (c Config) openArchive(ctx context.Context, run func(work, done func()), pace bucket.Pace) (history.Archive, error) {
 	if c.Archive == nil {
 		return nil, nil
 	}
-	objects, err := c.Archive.Open(ctx)
+	objects, err := c.Archive.Open(ctx, pace)
 	if err != nil {
 		return nil, err
 	}
@@ -37,4 +37,18 @@ func (c Config) openArchive(ctx context.Context, run func(work, done func())) (h
 		}
 	}()
 	return a, nil
+}
+
+// uploadPace has uploads wait for the node's budget for bulk flows, until ctx ends.
+func (l *eventLoop) uploadPace(ctx context.Context) bucket.Pace {
+	return func(most int) int {
+		granted := make(chan int, 1)
+		l.inbox.post(func() { l.node.AskToUpload(most, func(bytes int) { granted <- bytes }) })
+		select {
+		case bytes := <-granted:
+			return bytes
+		case <-ctx.Done():
+			return most
+		}
+	}
 }

@@ -206,7 +206,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	// The node goes on reading the archive while it hands over, after ctx has ended.
 	archiving, stopArchiving := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopArchiving()
-	archive, err := c.openArchive(archiving, l.background)
+	archive, err := c.openArchive(archiving, l.background, l.uploadPace(archiving))
 	if err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}

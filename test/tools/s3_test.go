@@ -56,7 +56,7 @@ func TestS3(t *testing.T) {
 			return map[string]string{"AWS_ACCESS_KEY_ID": s3Key, "AWS_SECRET_ACCESS_KEY": secret}[name]
 		})
 		check(t, err)
-		b, err := location.Open(t.Context())
+		b, err := location.Open(t.Context(), nil)
 		check(t, err)
 		return b
 	}

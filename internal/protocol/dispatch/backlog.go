@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -99,7 +100,8 @@ func (s *stream) trimCache() {
 }
 
 func (s *stream) wantRead() {
-	s.reading, s.d.groups.unread = true, append(s.d.groups.unread, s)
+	s.reading = true
+	s.d.groups.Bulk.Ask(flow.Flow{Kind: flow.Backlogs, Tenant: s.d.group.tenant}, pageBytes/2, s.read)
 }
 
 // wantsReplay reports whether the next read is of a parked event. A recap comes first, since a member that leaves waits for it.
@@ -114,17 +116,17 @@ func (s *stream) wanted() record.Range {
 }
 
 // read fetches the next page of the backlog, or a parked event.
-func (s *stream) read() {
+func (s *stream) read(g flow.Grant) {
 	gs, within, isReplay := s.d.groups, s.wanted(), s.wantsReplay()
 	if s.gone() || within.From >= within.To {
+		g.DoneWithoutReading(0)
 		s.reading = false
 		s.wake()
 		return
 	}
 	gs.Count(coverage.GroupReread)
-	gs.reads++
-	s.d.shard.log.ReadWhile(s.query(within, pageBytes/2), func() bool { return !s.gone() }, func(page record.Page, err error) {
-		gs.reads--
+	s.d.shard.log.ReadWhile(s.query(within, g.Bytes), func() bool { return !s.gone() }, func(page record.Page, err error) {
+		g.Done(page.Bytes)
 		s.reading = false
 		s.wake()
 		if !s.gone() && isReplay == s.wantsReplay() && s.wanted().From == within.From {

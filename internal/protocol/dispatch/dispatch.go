@@ -20,14 +20,13 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 const (
-	// streamsPerTurn and readsPerTurn bound the work of one turn, and maxReads the reads under way.
+	// streamsPerTurn bounds the work of one turn.
 	streamsPerTurn = 2048
-	readsPerTurn   = 16
-	maxReads       = 32
 	// maxCachedBytes bounds the events that wait in memory, for all of a node's groups.
 	maxCachedBytes = 64 << 20
 	// maxUnknownGroups bounds those that have been asked for, and are not known to exist. Tenants share it.
@@ -41,6 +40,8 @@ const TooManyUnknownGroups = "the node is looking for too many groups"
 type World struct {
 	Now   func() time.Duration
 	Count func(coverage.Branch)
+	// Bulk paces the reads of backlogs.
+	Bulk *flow.Budget
 	// Window is api.GroupWindow, except in tests.
 	Window int
 	// Subscribe starts a subscription, from now, at the writer of the filter's shard. It may answer before it returns.
@@ -73,9 +74,6 @@ type Groups struct {
 	// loaded counts the saved backlogs that this turn has taken up, and unloaded has the groups that wait for the next.
 	loaded   int
 	unloaded []*group
-	// unread has the streams that wait their turn for a read, of which reads are under way.
-	unread []*stream
-	reads  int
 	// tally is nil unless one is under way. untallied has the dispatchers that may have streams for the next.
 	tally     *tally
 	untallied []*dispatcher
@@ -166,16 +164,10 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	if len(gs.blocked) > 0 && now >= gs.unblockAt {
 		gs.blocked, gs.unblockAt = slices.DeleteFunc(gs.blocked, (*Seat).unblock), now+timing.CongestionCheck
 	}
-	for visits, reads := 0, 0; visits < streamsPerTurn; visits++ {
-		if len(gs.ready) > 0 {
-			shift(&gs.ready).visit()
-		} else if reads++; gs.mayRead() && reads <= readsPerTurn {
-			shift(&gs.unread).read()
-		} else {
-			break
-		}
+	for visits := 0; visits < streamsPerTurn && len(gs.ready) > 0; visits++ {
+		shift(&gs.ready).visit()
 	}
-	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded) > 0 || gs.mayRead() {
+	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded) > 0 {
 		return now + timing.CatchUpStep
 	}
 	if len(gs.blocked) > 0 {
@@ -183,8 +175,6 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	}
 	return 0
 }
-
-func (gs *Groups) mayRead() bool { return len(gs.unread) > 0 && gs.reads < maxReads }
 
 // shift removes the first of a queue. One that is emptied keeps its last slot, and so seldom allocates.
 func shift[T any](queue *[]*T) *T {

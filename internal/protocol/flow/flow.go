@@ -4,7 +4,7 @@
 // that replicate, nothing is committed, and the clients' retries keep it so. The cure is to keep
 // the backlog in the clients, and to give way in this order:
 //
-//	background.go   repair and catching up slow down as soon as replication is delayed
+//	budget.go       bulk flows, such as repair and reads of history, slow down as soon as replication is delayed
 //	gate.go         if that isn't enough, clients get credit for their appends, in turn
 //	rate.go         at a rate that holds the delay at a target
 //	window.go       and no follower is sent much more than it has shown that it can take

@@ -43,10 +43,15 @@ func (l *Load) Measure(elapsed, inTurns, queueing time.Duration) {
 	l.overloaded = isOver(l.queueing+l.syncing, timing.OverloadWait, l.overloaded)
 }
 
+// OnLinks returns the part of a ping's delay that waits for a CPU don't explain.
+// A ping and its pong wait for a turn at each end, and a round of the poller before that.
+func (l *Load) OnLinks(queueing time.Duration) time.Duration {
+	return max(queueing-4*max(l.queueing, l.lastQueueing), 0)
+}
+
 // MeasureLinks notes how long replication has waited in queues for a step of time.
 func (l *Load) MeasureLinks(step, queueing time.Duration) {
-	// A ping and its pong wait for a turn at each end, and a round of the poller before that.
-	queueing = max(queueing-4*max(l.queueing, l.lastQueueing), 0)
+	queueing = l.OnLinks(queueing)
 	l.onLinks = follow(l.onLinks, min(queueing, 3*timing.CongestedWait), step, timing.TypicalMemory/2)
 	l.congestedFor = max(l.congestedFor-step, 0)
 	if l.onLinks > timing.CongestedWait && !l.busy { // A node that is short of CPU is late with its pings too.

@@ -50,8 +50,6 @@ type Config struct {
 	PageRecords int
 	// RepairBytesPerSecond is the operator's limit, or 0.
 	RepairBytesPerSecond int
-	// RepairPace returns the most that repair may ask for at a time, and in a second, without delaying replication.
-	RepairPace func() (pageBytes, bytesPerSecond int)
 	// FirstFetch is random, so that an answer to an earlier boot is not taken for one to this.
 	FirstFetch uint64
 	// Propose gives the epoch store a command, which may be lost.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -103,15 +104,20 @@ func (h *History) continuePacks(now time.Duration) {
 
 func (h *History) fetchPiece(c *packCopy) {
 	rate := h.repairRate(math.MaxInt)
-	pageBytes, _ := h.RepairPace()
-	share := int(float64(rate) * timing.BackgroundSpan.Seconds() / packsAtOnce)
+	pageBytes := h.Bulk.PageBytes(PageBytes)
+	share := int(float64(min(rate, h.Bulk.Rate())) * timing.BackgroundSpan.Seconds() / packsAtOnce)
 	piece := peer.PackPiece{Pack: c.offer.ID, At: c.got, Size: min(max(share, pageBytes/packsAtOnce), maxPieceBytes, c.offer.Size-c.got)}
 	c.busy = true
 	h.repair.readyAt += time.Duration(piece.Size) * time.Second / time.Duration(rate)
+	h.Bulk.Ask(flow.Flow{Kind: flow.Repair}, piece.Size, func(g flow.Grant) { h.askForPiece(c, piece, rate, g) })
+}
+
+func (h *History) askForPiece(c *packCopy, piece peer.PackPiece, rate int, g flow.Grant) {
 	h.askNext(&peerFetch{
 		request: peer.Fetch{Query: record.Query{Shard: c.shard.ID}, Piece: &piece},
 		sources: []shardmap.NodeID{c.offer.Node},
 		done: func(answer peer.Fetched, err error) {
+			g.Done(len(answer.Piece))
 			c.pieces, c.got = append(c.pieces, answer.Piece), c.got+len(answer.Piece)
 			switch {
 			case err != nil || !c.shard.HasRoomToRepair(h.Disk.Usage()):

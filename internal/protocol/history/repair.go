@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -344,7 +345,7 @@ func (r *shardRepair) lastGaps() gap {
 // lastOfGap returns the query for the last records that a shard lacks.
 func (r *shardRepair) lastOfGap(records int) record.Query {
 	g := r.lastGaps()
-	pageBytes, _ := r.shard.all.RepairPace()
+	pageBytes := r.shard.all.Bulk.PageBytes(PageBytes)
 	return record.Query{
 		Shard: r.shard.ID, Epoch: g.epoch, Range: g.Range, Backward: true, WholeWrites: true,
 		MaxRecords: records, MaxBytes: pageBytes,
@@ -410,9 +411,12 @@ func (h *History) repairPage(r *shardRepair) {
 		// Waiting for the sync keeps repair from outrunning a slow disk.
 		h.Disk.Backfill(run, age, func() { h.finishPage(r, page.Next) })
 	}
-	s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
-		r.inPack = answer.InPack
-		s.beforeCopying(r.gaps[0].From, answer.MayHaveStrays, func() { take(answer, err) })
+	h.Bulk.Ask(flow.Flow{Kind: flow.Repair}, q.MaxBytes, func(grant flow.Grant) {
+		s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
+			grant.Done(answer.Page.Bytes)
+			r.inPack = answer.InPack
+			s.beforeCopying(r.gaps[0].From, answer.MayHaveStrays, func() { take(answer, err) })
+		})
 	})
 }
 
@@ -428,11 +432,10 @@ const defaultPageRate = 64 << 20
 // On a busy cluster it would take the CPU that appends need, but it never stops, or copies would stay missing.
 func (h *History) repairRate(limit int) int {
 	const busySlowdown = 8
-	_, spare := h.RepairPace()
 	if h.detector.View().Busy() {
-		return min(max(cmp.Or(h.RepairBytesPerSecond, defaultPageRate)/busySlowdown, 1), spare)
+		return max(cmp.Or(h.RepairBytesPerSecond, defaultPageRate)/busySlowdown, 1)
 	}
-	return min(cmp.Or(h.RepairBytesPerSecond, limit), spare)
+	return cmp.Or(h.RepairBytesPerSecond, limit)
 }
 
 // finishPage forgets the shard's gaps from end on, and goes on to the next page.

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/stamp"
@@ -24,6 +25,9 @@ type Host struct {
 	Vouched bool
 	// TimeOfDay goes by most members' clocks.
 	TimeOfDay func() time.Time
+
+	// Bulk is what every flow of old records or large state waits for.
+	Bulk flow.Budget
 
 	Now   func() time.Duration
 	Rand  *rand.Rand

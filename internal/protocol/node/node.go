@@ -109,8 +109,8 @@ func New(given Config, w World) *Node {
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
 	n.roll = silence.NewRoll(n.host, n.detector)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
-	n.watches = watch.New(n.host.Count)
-	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
+	n.watches = watch.New(n.host.Count, &n.host.Bulk)
+	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
@@ -245,6 +245,7 @@ func (n *Node) Flush() (next time.Duration) {
 	next = min(next, cmp.Or(watchAt, next))
 	next = min(next, cmp.Or(n.sessions.GrantCredit(now), next))
 	next = min(next, cmp.Or(n.watches.Flush(now, n.shards.CommitWait()), next))
+	n.host.Bulk.Serve(now)
 	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
 		if n.log != nil {
@@ -267,6 +268,7 @@ func (n *Node) Flush() (next time.Duration) {
 	next = min(next, cmp.Or(n.sessions.PushRoutes(now), next))
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
+	next = min(next, cmp.Or(n.host.Bulk.Due(now), next))
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
 
@@ -314,6 +316,7 @@ func (n *Node) tick(now time.Duration) {
 	n.clock.Tick(now)
 	n.detector.Tick()
 	n.sessions.TickRationing(now, now-n.lastTick, n.log)
+	n.tickBulk(now - n.lastTick)
 	n.store.Tick()
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))

@@ -58,13 +58,16 @@ func (s *Session) hasRoomForSnapshot() bool {
 
 // noteSnapshot counts an answer towards snapshotBytesPerTurn.
 func (s *Session) noteSnapshot(r *api.Response) {
-	bytes := 0
-	for _, service := range r.Snapshot {
-		bytes += len(service)
-	}
-	if bytes > 0 {
+	if bytes := bytesIn(r.Snapshot); bytes > 0 {
 		s.ChargeSnapshot(bytes)
 	}
+}
+
+func bytesIn(pieces [][]byte) (bytes int) {
+	for _, piece := range pieces {
+		bytes += len(piece)
+	}
+	return bytes
 }
 
 // ChargeSnapshot counts bytes towards what the session's tenant may be sent of the registry in this turn. Send does so for a Response.Snapshot.

@@ -98,6 +98,9 @@ func (s *Session) Send(r *api.Response) {
 		r.History = history
 	}
 	s.noteSnapshot(r)
+	if s.forwarded && (len(r.Entries) > 0 || r.More || r.Run != nil) {
+		s.set.host.Bulk.NoteRelayed()
+	}
 	if !s.closed {
 		s.conn.Send(r)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -35,6 +36,8 @@ type transfers struct {
 	queue []transfer
 	// movedAt is when a page was last sent, or the queue began.
 	movedAt time.Duration
+	// asked is set while the next page waits for the node's budget.
+	asked bool
 }
 
 // SnapshotSender returns how to send the snapshots of a request, which may or may not take pages.
@@ -73,29 +76,47 @@ func (s *Session) sendPaged(what *watch.Transfer) {
 	s.listAsCongested()
 }
 
-// sendPage sends the next page of the oldest transfer, and reports whether there may be more to send now.
+// sendPage has the next page of the oldest transfer wait for the node's budget, if the connection has
+// room. It reports whether that transfer has ended instead, so that the next may begin.
 func (s *Session) sendPage() bool {
-	if len(s.transfers.queue) == 0 {
+	if len(s.transfers.queue) == 0 || s.transfers.asked {
 		return false
 	}
-	switch t, now := s.transfers.queue[0], s.set.host.Now(); {
+	switch t := s.transfers.queue[0]; {
 	case !t.Wanted():
 		s.dropTransfer()
-	case !s.Backlogged() && s.hasRoomForSnapshot():
-		s.transfers.movedAt = now
-		if page := t.Take(s.set.pageBytes()); t.More() {
-			t.To.Send(&api.Response{Id: t.ID, More: true, Snapshot: page})
-		} else {
-			s.dropTransfer()
-			t.Finish(page, host.Padded(s.set.host.Now()-t.taken))
-		}
-	case now-s.transfers.movedAt > timing.StalledTransfer: // It keeps registrations in memory that may have ended since.
+		return true
+	case s.hasRoomForPage():
+		s.transfers.asked = true
+		s.set.host.Bulk.Ask(flow.Flow{Kind: flow.Snapshots, Tenant: s.tenant}, s.set.pageBytes(), s.sendGrantedPage)
+	case s.set.host.Now()-s.transfers.movedAt > timing.StalledTransfer: // It keeps registrations in memory that may have ended since.
 		s.dropTransfer()
 		t.Fail(api.Code_BUSY, "the connection had no room for the list's next page")
-	default:
-		return false
+		return true
 	}
-	return true
+	return false
+}
+
+func (s *Session) hasRoomForPage() bool { return !s.Backlogged() && s.hasRoomForSnapshot() }
+
+func (s *Session) sendGrantedPage(g flow.Grant) {
+	s.transfers.asked = false
+	s.transfers.movedAt = s.set.host.Now()
+	if len(s.transfers.queue) == 0 || !s.transfers.queue[0].Wanted() || !s.hasRoomForPage() {
+		g.DoneWithoutReading(0)
+		return
+	}
+	t := s.transfers.queue[0]
+	page := t.Take(g.Bytes)
+	g.DoneWithoutReading(bytesIn(page))
+	if t.More() {
+		t.To.Send(&api.Response{Id: t.ID, More: true, Snapshot: page})
+	} else {
+		s.dropTransfer()
+		t.Finish(page, host.Padded(s.set.host.Now()-t.taken))
+	}
+	for s.sendPage() {
+	}
 }
 
 func (s *Session) dropTransfer() {

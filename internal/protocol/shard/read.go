@@ -92,7 +92,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	q := record.Query{
 		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
 		Filter: filterOf(m.Filter), Backward: m.Backward, OnlySure: !m.IncludeUnsure,
-		MaxRecords: int(cmp.Or(min(m.Limit, math.MaxInt32), math.MaxInt32)), MaxBytes: math.MaxInt,
+		MaxRecords: int(cmp.Or(min(m.Limit, math.MaxInt32), math.MaxInt32)), MaxBytes: session.PageBytes(m, history.PageBytes),
 	}
 	if m.From != nil {
 		q.Range.From = record.Offset(*m.From)
@@ -116,7 +116,6 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			}
 			return
 		}
-		session.EndScan()
 		if m.SkipTrimmed && s.Applied() < applied { // The node has dropped its state, and knows no trims.
 			page, err = record.Page{}, history.ErrUnavailable
 		}
@@ -129,7 +128,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		thinned := s.leaveOutRemoved(m, q, &page)
 		answer := &api.Response{
 			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
-			Horizon: uint64(horizon), ThinnedBelow: uint64(thinned), Floors: floors, StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
+			Horizon: uint64(horizon), ThinnedBelow: uint64(thinned), Floors: floors,
 		}
 		if m.To != nil {
 			answer.Applied = uint64(s.Applied())
@@ -149,7 +148,11 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		case outcome != history.Found:
 			answer.Code, answer.Message = api.Code_RETRY, err.Error()
 		}
-		session.Send(answer)
+		isLast := page.Next == q.End() || len(page.Entries) >= q.MaxRecords
+		session.EndScanWith(page.Bytes, isLast, func() {
+			answer.StalenessUs = api.Micros(staleness + host.Padded(now()-began))
+			session.Send(answer)
+		})
 	}
 	s.readToStart(session, q, answerWith)
 }

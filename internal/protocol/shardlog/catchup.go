@@ -91,10 +91,10 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 // fetchCheckpoint takes even one that is too old to replay from, and catchUp then asks again.
 // If no newer one is left, its epoch index keeps the records before it from being lost too.
 func (s *Shard) fetchCheckpoint() {
-	resume := s.suspendToFetch()
+	_, resume := s.suspendToFetch()
 	s.fetchCheckpointFrom(s.Horizon(), func(data []byte, err error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
-			resume(func() { s.takeFetched(c, err, unusable) })
+			resume(len(data), func() { s.takeFetched(c, err, unusable) })
 		})
 	})
 }
@@ -144,13 +144,10 @@ func (s *Shard) replay() {
 		s.suspend()(s.skipLoss)
 		return
 	}
-	resume := s.suspendToFetch()
-	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: history.PageBytes}
-	if s.writer == nil {
-		q.MaxBytes = s.log.backgroundPage()
-	}
+	pageBytes, resume := s.suspendToFetch()
+	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
 	s.History.Read(q, func(page record.Page, err error) {
-		resume(func() {
+		resume(page.Bytes, func() {
 			// A loss is skipped only just after every member has said that it has no state beyond it.
 			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil && !s.givenUp(page.Next), err
 			for _, e := range page.Entries {

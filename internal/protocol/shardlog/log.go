@@ -141,8 +141,7 @@ type Log struct {
 	prefetches prefetch.Queue
 
 	// lanes has one for each node that has been a follower.
-	lanes      []*lane
-	background background
+	lanes []*lane
 
 	// unconfirmed counts the losses that ConfirmLosses is still asking about.
 	unconfirmed int
@@ -165,7 +164,7 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 	tables := &dedup.Config{Entries: c.DedupEntries, MaxKeys: c.MaxKeys, KeyLifetime: c.KeyLifetime, Seed: seed, Now: h.Now, Count: h.Count}
 	l.History = history.New(history.Config{
 		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: seed,
-		Propose: store.Propose, SavedCommit: store.SavedCommit, Sync: l.sync, RepairPace: l.repairPace,
+		Propose: store.Propose, SavedCommit: store.SavedCommit, Sync: l.sync,
 	}, h, d)
 	l.dirty.bit, l.untold.bit, l.asking.bit, l.committed.bit = 1, 2, 4, 8
 	for id := range h.Map.Shards {
@@ -240,7 +239,6 @@ func (l *Log) Tick() {
 	step := min(now-l.lastTick, timing.LongestTick)
 	l.lastTick = now
 	l.tickLanes(step)
-	l.tickBackground(step)
 	sweep := now-l.lastSweep >= timing.Sweep
 	if sweep {
 		l.lastSweep = now

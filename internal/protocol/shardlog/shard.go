@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/dedup"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/placement"
@@ -40,8 +41,9 @@ type Shard struct {
 
 	state state
 	dedup *dedup.Table
-	// awaitsBackground is set while the shard is in line to catch up. See background.go.
+	// awaitsBackground is set while the shard is in line to catch up. grant is set during its turn. See background.go.
 	awaitsBackground bool
+	grant            *flow.Grant
 	// caughtUp is set once the App has been told that its state has reached the open epoch.
 	caughtUp  bool
 	freshness freshness

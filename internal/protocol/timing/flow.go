@@ -36,14 +36,6 @@ const (
 	HeedRationing = 2 * time.Second
 	// WindowSpan is about the most work that a lane to a follower holds.
 	WindowSpan = 250 * time.Millisecond
-	// Repair and catching up yield while replication waits in queues for BackgroundDelay. Their rate then
-	// shrinks e-fold in BackgroundShrinks. It grows as much in BackgroundGrows, or in BackgroundCaution
-	// for that long after it has yielded. They ask for BackgroundSpan of it at a time.
-	BackgroundDelay   = 8 * time.Millisecond
-	BackgroundShrinks = 400 * time.Millisecond
-	BackgroundGrows   = 100 * time.Millisecond
-	BackgroundCaution = 2 * time.Second
-	BackgroundSpan    = 10 * time.Millisecond
 )
 
 // Lost packets. See health/loss.go.

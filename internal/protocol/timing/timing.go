@@ -215,12 +215,8 @@ const (
 	// A busy subscription's batches are as far apart as a commit takes, within these limits.
 	ShortestBatchGap = 3 * time.Millisecond
 	LongestBatchGap  = 20 * time.Millisecond
-	// CatchUpStep is how often the rate of reads for watchers that are behind is adjusted.
-	// A step that begins over CatchUpTolerance late shows a busy node, and lowers the rate.
-	CatchUpStep      = time.Millisecond
-	CatchUpTolerance = 2 * time.Millisecond
-	// CatchUpBurst is the most time whose unused rate can be saved up.
-	CatchUpBurst = 8 * CatchUpStep
+	// CatchUpStep is how soon work goes on that was too much for one turn, or found a connection backlogged.
+	CatchUpStep = time.Millisecond
 	// KeepInMemory is the least time that a committed record stays in memory, to be
 	// resent to a follower or read by a watcher that resumes.
 	KeepInMemory = 4 * Sweep

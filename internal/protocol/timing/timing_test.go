@@ -54,7 +54,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 
 		{ShortestBatchGap, LongestBatchGap, "the gap between batches could not follow the time that commits take"},
 		{LongestBatchGap, KeepInMemory, "records would leave memory faster than a current watcher is sent them"},
-		{CatchUpStep + CatchUpTolerance, CatchUpBurst, "a step that counts as on time would lose some of its rate"},
+		{BulkStep + BulkTolerance, BulkBurst, "a step that counts as on time would lose some of its rate"},
 		{FollowerReadIndexGap, api.ProgressInterval, "a follower's progress marks would repeat one old confirmation"},
 		{2 * api.ProgressInterval, CursorSlack, "a watcher that missed one progress mark could be trimmed within the retention"},
 

@@ -7,13 +7,21 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// patience is how many steps in a row a subscription may find its connection
-// backlogged, before that counts as slow.
-const patience = 50
+const (
+	// patience is how many steps in a row a subscription may find its connection
+	// backlogged, before that counts as slow.
+	patience = 50
+	// A subscription's pages start small and double while they come back full. So
+	// the many that missed little can be read for together, and are soon done.
+	minPageBytes = 32 << 10
+	maxPageBytes = 192 << 10
+)
 
 func (w *Watches) schedule(s *Subscription) {
 	if !s.live() && !s.scheduled && !s.transferring && !s.over() {
@@ -25,7 +33,7 @@ func (w *Watches) schedule(s *Subscription) {
 // Sweep queues the stalled subscriptions again, and drops the pages that nobody wants.
 func (w *Watches) Sweep() {
 	w.Slabs.ReleaseRecords()
-	w.queue, w.stalled = append(w.queue, w.stalled...), nil
+	w.enqueueAll(&w.stalled)
 	if !w.served {
 		w.recent = nil
 	}
@@ -33,27 +41,53 @@ func (w *Watches) Sweep() {
 	w.served = false
 }
 
-// catchUp starts the reads that the pace allows. It returns when to go on, or 0.
-func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
-	if len(w.queue)+len(w.blocked)+w.pace.reads == 0 {
-		w.pace.rest()
+// enqueue puts a subscription at the end of its tenant's queue.
+func (w *Watches) enqueue(s *Subscription) {
+	s.payer.queue = append(s.payer.queue, s)
+	w.askFor(s.payer)
+}
+
+func (w *Watches) enqueueAll(subs *[]*Subscription) {
+	for _, s := range *subs {
+		w.enqueue(s)
+	}
+	*subs = nil
+}
+
+// askFor has the first of a tenant's queue wait for the node's budget.
+func (w *Watches) askFor(p *payer) {
+	if p.asked || len(p.queue) == 0 {
+		return
+	}
+	p.asked = true
+	w.bulk.Ask(flow.Flow{Kind: flow.Watches, Tenant: p.tenant}, p.queue[0].nextPage(), func(g flow.Grant) {
+		s := p.queue[0]
+		p.queue[0], p.queue = nil, p.queue[1:]
+		w.serve(s, g)
+		p.asked = false
+		w.askFor(p)
+	})
+}
+
+func (s *Subscription) nextPage() int { return min(max(2*s.lastPage, minPageBytes), maxPageBytes) }
+
+// unblock queues those again whose connections were backlogged, once in each step. It returns when to do so next, or 0.
+func (w *Watches) unblock(now time.Duration) (due time.Duration) {
+	if len(w.blocked) == 0 {
 		return 0
 	}
-	if w.pace.advance(now) {
-		w.queue, w.blocked = append(w.queue, w.blocked...), nil
+	if now >= w.unblockAt {
+		w.unblockAt = now + timing.CatchUpStep
+		w.enqueueAll(&w.blocked)
 	}
-	for visits := 0; len(w.queue) > 0 && visits < visitsPerTurn && w.pace.admits(); visits++ {
-		s := w.queue[0]
-		w.queue[0], w.queue = nil, w.queue[1:]
-		w.serve(s)
-	}
-	return w.pace.due()
+	return w.unblockAt
 }
 
 // serve sends a subscription its next page, or finds what it must wait for.
-func (w *Watches) serve(s *Subscription) {
+func (w *Watches) serve(s *Subscription, g flow.Grant) {
 	w.served = true
 	doubted, namespace := s.firstDoubt()
+	sent := 0
 	switch p := w.recent.find(s); {
 	case s.over(), s.credit.spare() <= 0:
 		w.reschedule(s)
@@ -64,40 +98,42 @@ func (w *Watches) serve(s *Subscription) {
 			w.stalled = append(w.stalled, s)
 		}
 	case s.Subset != nil:
-		w.pace.share(s.sendSubset(false))
+		sent = s.sendSubset(false)
 		w.reschedule(s)
 	case doubted <= s.next:
-		w.lookOut(s, namespace)
+		w.lookOut(s, namespace, g)
+		return
 	case p == nil:
-		w.read(s)
+		w.read(s, g)
+		return
 	case p.reading:
 		p.waiting = append(p.waiting, s)
 	default:
 		s.deliver(p)
-		w.pace.share(s.lastPage)
+		sent = max(s.lastPage, 1)
 		w.reschedule(s)
 	}
+	g.DoneWithoutReading(sent)
 }
 
 // read fetches a page for s, and for any others that come to wait for it.
-func (w *Watches) read(s *Subscription) {
-	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit.spare())
+func (w *Watches) read(s *Subscription, g flow.Grant) {
+	limit := min(g.Bytes, s.credit.spare())
 	q := record.Query{Range: record.Range{From: s.next, To: history.Unbounded}, Filter: s.filter, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: limit}
 	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
 	if s.hub.alike[s.filter] > 1 {
 		p.start, p.floors = s.hub.log.Start(s.filter), s.hub.log.Floors()
 		w.recent.add(p)
 	}
-	w.pace.begin(limit)
 	s.credit.reading += limit
 	wanted := func() bool { return !s.over() } // Those that wait for the page go on from where it ends.
 	s.hub.log.ReadWhile(q, wanted, func(got record.Page, err error) {
-		w.pace.end(limit, got.Bytes)
+		g.Done(got.Bytes)
 		s.credit.reading -= limit
 		if p.reading = false; err == nil {
 			p.To, p.entries, p.stubs = got.Next, entriesFor(s.filter, got), stubsIn(got)
 		}
-		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
+		w.putFirst(p)
 		switch outcome, lost := history.OutcomeOf(err); {
 		case s.over():
 		case outcome == history.Found:
@@ -115,6 +151,20 @@ func (w *Watches) read(s *Subscription) {
 		}
 		w.reschedule(s)
 	})
+}
+
+// putFirst lets those that have waited for a page have it before it is dropped.
+func (w *Watches) putFirst(p *page) {
+	for len(p.waiting) > 0 {
+		payer, n := p.waiting[0].payer, 1
+		for n < len(p.waiting) && p.waiting[n].payer == payer {
+			n++
+		}
+		payer.queue = slices.Insert(payer.queue, 0, p.waiting[:n]...)
+		p.waiting = p.waiting[n:]
+		w.askFor(payer)
+	}
+	p.waiting = nil
 }
 
 func (s *Subscription) endAtLoss(lost *history.LostError) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -68,7 +67,7 @@ func (s *subscriber) Send(r *api.Response) {
 
 func TestAHerdSharesItsPages(t *testing.T) {
 	rng, log := rand.New(rand.NewPCG(1, 2)), &slowLog{length: 10_000}
-	w := New(func(coverage.Branch) {})
+	w := newWatches()
 	hub := w.NewHub(log)
 	herd := make([]*subscriber, 30)
 	for i := range herd {
@@ -76,7 +75,7 @@ func TestAHerdSharesItsPages(t *testing.T) {
 		s.sub, herd[i] = hub.Subscribe(s, 0, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window), s
 	}
 	for now := time.Hour; now < time.Hour+time.Second; now += timing.CatchUpStep {
-		w.Flush(now, 0)
+		takeTurn(w, now)
 		for _, answer := range log.pending {
 			answer()
 		}
@@ -101,11 +100,11 @@ func TestAHerdSharesItsPages(t *testing.T) {
 // catchUpAlone plays one second of a lone watcher that starts 10,000 events behind. It returns
 // the reads that this cost, and the steps after which the node wanted to be woken for more.
 func catchUpAlone(t *testing.T, reading bool) (reads, wakeUps int) {
-	log, w := &slowLog{length: 10_000}, New(func(coverage.Branch) {})
+	log, w := &slowLog{length: 10_000}, newWatches()
 	s := &subscriber{t: t, window: 1 << 30}
 	s.sub = w.NewHub(log).Subscribe(s, 0, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window)
 	for now := time.Hour; now < time.Hour+time.Second; now += timing.CatchUpStep {
-		if w.Flush(now, 0) != 0 {
+		if takeTurn(w, now) != 0 {
 			wakeUps++
 		}
 		for _, answer := range log.pending {

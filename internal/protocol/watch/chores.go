@@ -5,7 +5,7 @@ package watch
 // it begins a new generation. From then on they are offered nothing, and their cursors stand
 // still. A chore then visits each of them, over as many turns as it takes.
 
-// visitsPerTurn bounds both the chores and the catching up of one turn.
+// visitsPerTurn bounds the chores of one turn.
 const visitsPerTurn = 4096
 
 // A chore visits those that were in a list when it began. Some may have left since.

@@ -18,7 +18,8 @@ func (w *Watches) feed(a *allowance) {
 	for spare := a.spare(); spare > 0 && len(a.starved) > 0; {
 		s := a.starved[0]
 		if a.starved[0], a.starved = nil, a.starved[1:]; !s.over() {
-			w.queue, spare = append(w.queue, s), spare-minPageBytes
+			w.enqueue(s)
+			spare -= minPageBytes
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -21,13 +20,13 @@ func (c *counter) Congested() bool    { return false }
 
 func TestATurnVisitsOnlySoManyOfATokensSubscriptions(t *testing.T) {
 	const crowd, most = 100_000, 2 * workPerTurn / batchWork
-	w, conn := New(func(coverage.Branch) {}), new(counter)
+	w, conn := newWatches(), new(counter)
 	hub := w.NewHub(&slowLog{})
 	for id := range uint64(crowd) {
 		hub.Subscribe(conn, 1, id, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<20)
 	}
 	hub.Publish(record.Entry{Epoch: 1, Record: event})
-	if visited := len(w.offered) + len(w.queue); visited > most {
+	if visited := len(w.offered) + len(w.payers[1].queue); visited > most {
 		t.Errorf("for one record, one turn visited %d subscriptions", visited)
 	}
 	conn.sent = 0
@@ -53,7 +52,7 @@ func (l *leaver) Send(r *api.Response) {
 
 // Each subscriber checks that it misses nothing, and that no mark passes a record.
 func TestACrowdMissesNothingThoughItIsVisitedOverManyTurns(t *testing.T) {
-	rng, log, w, now := rand.New(rand.NewPCG(1, 2)), new(slowLog), New(func(coverage.Branch) {}), time.Hour
+	rng, log, w, now := rand.New(rand.NewPCG(1, 2)), new(slowLog), newWatches(), time.Hour
 	hub, crowd := w.NewHub(log), make([]*leaver, 30_000)
 	join := func(i int) {
 		l := &leaver{subscriber: subscriber{t: t, next: uint64(log.length), window: 1 << 30}}
@@ -71,7 +70,7 @@ func TestACrowdMissesNothingThoughItIsVisitedOverManyTurns(t *testing.T) {
 			answer()
 		}
 		log.pending, now = nil, now+timing.CatchUpStep
-		w.Flush(now, 0)
+		takeTurn(w, now)
 	}
 	settle := func(done func(*leaver) bool) {
 		for turns := 0; slices.ContainsFunc(crowd, func(l *leaver) bool { return !done(l) }); turns++ {

@@ -20,6 +20,10 @@ type payer struct {
 	// work is what they have cost in turn.
 	turn uint64
 	work int
+	// queue has those that are behind and have credit. Each gets a page, and goes to the back.
+	// asked is set while the first waits for the budget.
+	queue []*Subscription
+	asked bool
 }
 
 func (w *Watches) join(tenant access.Tenant) *payer {

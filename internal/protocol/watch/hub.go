@@ -6,7 +6,7 @@
 //
 // One that has just resumed, or has run out of credit, is only a cursor: Watches
 // reads for it, a page at a time, until it is live again (catchup.go), and only
-// as fast as the node can spare the time (pace.go). Those that want the same
+// as fast as the node's flow.Budget allows. Those that want the same
 // page share it (pages.go). So a slow subscriber costs no memory, and a herd of
 // them gives way to other work. No turn visits more than so many (fanout.go, chores.go).
 //

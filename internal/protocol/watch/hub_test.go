@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"testing"
@@ -9,9 +10,20 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
+
+func newWatches() *Watches { return New(func(coverage.Branch) {}, new(flow.Budget)) }
+
+// takeTurn does what a node does at the end of a turn, and returns when it wants the next, or 0.
+func takeTurn(w *Watches, now time.Duration) time.Duration {
+	next := w.Flush(now, 0)
+	w.bulk.Serve(now)
+	w.bulk.Tick(timing.BulkStep, flow.Load{})
+	return cmp.Or(next, w.bulk.Due(now))
+}
 
 // A recorder is a connection that notes which subscriptions were sent entries.
 type recorder struct{ served []uint64 }
@@ -28,7 +40,7 @@ func (r *recorder) Send(answer *api.Response) {
 // subscribeMany starts n subscriptions to one stream, with ids from 0. Each has
 // credit for one record, after which it leaves the hub's index.
 func subscribeMany(conn Conn, n int) (*Hub, []*Subscription) {
-	hub := New(func(coverage.Branch) {}).NewHub(new(slowLog))
+	hub := newWatches().NewHub(new(slowLog))
 	subs := make([]*Subscription, n)
 	for i := range subs {
 		subs[i] = hub.Subscribe(conn, 0, uint64(i), record.Filter{Class: record.Stream, Name: "orders"}, nil, 1)
@@ -71,7 +83,7 @@ func TestSubscriptionsKeepTheirOrderAsOthersLeave(t *testing.T) {
 }
 
 func TestAChangeGoesToEveryPrefixOfItsServiceAndNoOther(t *testing.T) {
-	conn, hub := new(recorder), New(func(coverage.Branch) {}).NewHub(new(slowLog))
+	conn, hub := new(recorder), newWatches().NewHub(new(slowLog))
 	for id, prefix := range []string{"", "app/", "app/api", "app/api/", "api", "b"} {
 		hub.Subscribe(conn, 0, uint64(id), record.Filter{Class: record.Prefix, Name: prefix}, new(uint64), 1)
 	}
@@ -87,7 +99,7 @@ func (l *slowLog) Diverged(record.Offset) bool { return false }
 
 func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 	const records, greedy = 100, 2 * workPerTurn / 100
-	log, w := new(slowLog), New(func(coverage.Branch) {})
+	log, w := new(slowLog), newWatches()
 	hub := w.NewHub(log)
 	all := make([]*subscriber, greedy+1)
 	for i := range all {
@@ -99,7 +111,7 @@ func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 		hub.Publish(record.Entry{Epoch: 1, Offset: offset, Record: event})
 	}
 	now := time.Hour
-	w.Flush(now, 0)
+	takeTurn(w, now)
 	if all[0].next == records || all[greedy].next != records {
 		t.Fatalf("after one turn, the first token is at %d, and the other at %d", all[0].next, all[greedy].next)
 	}
@@ -109,6 +121,6 @@ func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 			answer()
 		}
 		log.pending, now = nil, now+timing.CatchUpStep
-		w.Flush(now, 0)
+		takeTurn(w, now)
 	}
 }

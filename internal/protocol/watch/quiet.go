@@ -7,7 +7,7 @@ import (
 )
 
 // After a failover thousands of watches resume at once, each from its last progress mark. Most have
-// missed nothing, but a read to find that out waits its turn behind all the others (pace.go).
+// missed nothing, but a read to find that out waits its turn behind all the others.
 // So each replica notes where each name was last written, and such a watch goes live without a read.
 
 // touchedBits sets the size of the table. Names that share a bucket only cost each other a read.

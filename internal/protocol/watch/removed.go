@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -69,8 +70,9 @@ func (s *Subscription) firstDoubt() (from record.Offset, namespace string) {
 }
 
 // lookOut takes the next step in the search of a namespace for stubs.
-func (w *Watches) lookOut(s *Subscription, namespace string) {
+func (w *Watches) lookOut(s *Subscription, namespace string, g flow.Grant) {
 	if s.filter.Class == record.All && namespace == "" { // The registry's changes leave no stubs.
+		g.DoneWithoutReading(0)
 		s.resyncPast(s.next)
 		w.reschedule(s)
 		return
@@ -79,9 +81,8 @@ func (w *Watches) lookOut(s *Subscription, namespace string) {
 		Range:  record.Range{From: max(s.next, s.lookouts[namespace].searched), To: history.Unbounded},
 		Filter: record.Filter{Class: record.Streams, Name: max(namespace, s.filter.Name)}, MaxRecords: math.MaxInt, MaxBytes: minPageBytes,
 	}
-	w.pace.begin(q.MaxBytes)
 	s.hub.log.ReadWhile(q, func() bool { return !s.over() }, func(got record.Page, err error) {
-		w.pace.end(q.MaxBytes, got.Bytes)
+		g.Done(got.Bytes)
 		switch outcome, lost := history.OutcomeOf(err); {
 		case s.over():
 		case outcome == history.Trimmed || outcome == history.Lost && lost.Accepted || slices.ContainsFunc(got.Entries, s.hasMissed):

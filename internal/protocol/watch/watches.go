@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flat"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -28,13 +29,13 @@ type Watches struct {
 	// that were sent one too lately. They are looked at again at heldUntil.
 	offered, held []*Subscription
 	heldUntil     time.Duration
-	// queue has those that are behind and have credit. Each gets a page, and goes to the back.
-	// Those in blocked wait a step for their connection. Those in stalled wait until
-	// the next Sweep, for a peer or for a connection that is slow.
-	queue, blocked, stalled []*Subscription
-	pace                    pace
-	recent                  recentPages
-	prefetches              prefetch.Queue
+	// bulk paces those that are behind, which wait in their payers' queues. Those in blocked wait until unblockAt
+	// for their connection. Those in stalled wait until the next Sweep, for a peer or for a connection that is slow.
+	bulk             *flow.Budget
+	blocked, stalled []*Subscription
+	unblockAt        time.Duration
+	recent           recentPages
+	prefetches       prefetch.Queue
 	// chores are done in order. visits counts what they have cost in this turn.
 	chores []chore
 	visits int
@@ -43,14 +44,14 @@ type Watches struct {
 }
 
 // New returns a node's watches.
-func New(count func(coverage.Branch)) *Watches {
-	return &Watches{tally: count, payers: map[access.Tenant]*payer{}}
+func New(count func(coverage.Branch), bulk *flow.Budget) *Watches {
+	return &Watches{bulk: bulk, tally: count, payers: map[access.Tenant]*payer{}}
 }
 
 // Len returns the number of subscriptions.
 func (w *Watches) Len() int { return w.count }
 
-// Flush sends the live subscriptions their batches, and reads for those behind.
+// Flush sends the live subscriptions their batches.
 // It returns when it has more to do, or 0.
 func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 	w.doChores()
@@ -72,7 +73,7 @@ func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 		next = w.heldUntil
 	}
 
-	if due := w.catchUp(now); next == 0 || due != 0 && due < next {
+	if due := w.unblock(now); next == 0 || due != 0 && due < next {
 		next = due
 	}
 	if len(w.chores) > 0 && (next == 0 || next > now+timing.CatchUpStep) {

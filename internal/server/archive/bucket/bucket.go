@@ -40,10 +40,10 @@ func Parse(text string, getenv func(string) string) (*Location, error) {
 }
 
 // Open makes a directory that is missing, but doesn't ask a bucket anything: a node must start while that is down.
-// Requests fail once ctx has ended.
-func (l *Location) Open(ctx context.Context) (archive.Bucket, error) {
+// Requests fail once ctx has ended. Uploads to a bucket wait for pace, unless that is nil.
+func (l *Location) Open(ctx context.Context, pace Pace) (archive.Bucket, error) {
 	if l.s3 != nil {
-		return l.OpenExisting(ctx)
+		return l.s3.open(ctx, pace)
 	}
 	return OpenDir(l.dir), nil
 }
@@ -51,7 +51,7 @@ func (l *Location) Open(ctx context.Context) (archive.Bucket, error) {
 // OpenExisting is Open, but makes no directory.
 func (l *Location) OpenExisting(ctx context.Context) (archive.Bucket, error) {
 	if l.s3 != nil {
-		return l.s3.open(ctx)
+		return l.s3.open(ctx, nil)
 	}
 	return &Dir{path: l.dir}, nil
 }

@@ -82,7 +82,7 @@ func TestAServersFaultIsNotDamage(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			b, err := location.Open(t.Context())
+			b, err := location.Open(t.Context(), nil)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -81,16 +81,23 @@ type s3 struct {
 	*s3Config
 	client *minio.Core
 	ctx    context.Context
+	// pacer is nil if nothing paces its uploads.
+	pacer *pacer
 }
 
-func (c *s3Config) open(ctx context.Context) (*s3, error) {
+func (c *s3Config) open(ctx context.Context, pace Pace) (*s3, error) {
 	transport, err := minio.DefaultTransport(c.endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // One read may ask for dozens of packs at once.
 	transport.DialContext = dialBucket
-	return c.openWith(ctx, transport)
+	s, err := c.openWith(ctx, transport)
+	if err == nil && pace != nil {
+		s.pacer = &pacer{pace: pace}
+		transport.DialContext = s.pacer.dial
+	}
+	return s, err
 }
 
 // dialBucket has its own timeout, since a transport lets a dial outlive its request.
@@ -111,7 +118,7 @@ func (c *s3Config) openWith(ctx context.Context, transport http.RoundTripper) (*
 		return nil, err
 	}
 	client.SetS3EnableDualstack(strings.Contains(c.endpoint.Host, ".dualstack."))
-	return &s3{c, client, ctx}, nil
+	return &s3{s3Config: c, client: client, ctx: ctx}, nil
 }
 
 // oneRegion is a transport that sends nothing to another of AWS's regions. minio-go takes us-east-1 for any that it doesn't know.
@@ -128,12 +135,24 @@ func (t oneRegion) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (s *s3) request(bytes int) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(s.ctx, requestTimeout+time.Duration(bytes/slowestRate)*time.Second)
+	return context.WithTimeout(s.ctx, timeoutFor(bytes))
+}
+
+func timeoutFor(bytes int) time.Duration {
+	return requestTimeout + time.Duration(bytes/slowestRate)*time.Second
+}
+
+// upload is request for a Put.
+func (s *s3) upload(bytes int) (context.Context, context.CancelFunc) {
+	if s.pacer == nil {
+		return s.request(bytes)
+	}
+	return s.pacer.withTimeout(s.ctx, timeoutFor(bytes))
 }
 
 // Put sends no hash of the contents. That would double an upload's CPU, and every object is read back anyway.
 func (s *s3) Put(name string, contents []byte) error {
-	ctx, cancel := s.request(len(contents))
+	ctx, cancel := s.upload(len(contents))
 	defer cancel()
 	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(contents), int64(len(contents)), "", "", minio.PutObjectOptions{DisableContentSha256: true})
 	return err

@@ -1,0 +1,31 @@
+package timing
+
+import "time"
+
+// The budget for bulk flows. See flow/budget.go.
+const (
+	// BulkStep is how often the budget is renewed. A step that begins over BulkTolerance late shows a busy node, and lowers the rate.
+	BulkStep      = time.Millisecond
+	BulkTolerance = 2 * time.Millisecond
+	// BulkBurst is the most time whose unused rate can be saved up.
+	BulkBurst = 8 * BulkStep
+	// The links are a limit once replication has waited BackgroundDelay longer than usual, throughout StandingQueue.
+	// They count as one until BulkCaution after the flows last had to yield.
+	BackgroundDelay = 8 * time.Millisecond
+	StandingQueue   = 60 * time.Millisecond
+	BulkCaution     = 5 * time.Second
+	// Meanwhile the flows may add as much to the mean delay as is usual: at least LeastBulkDelay, and at most
+	// BackgroundDelay. A page then has BulkSpan of their rate.
+	LeastBulkDelay = time.Millisecond
+	BulkSpan       = 2 * time.Millisecond
+	// Repair asks for BackgroundSpan of the rate at a time.
+	BackgroundSpan = 10 * time.Millisecond
+	// The rate grows e-fold in BulkGrows until the links are a limit, and shrinks as much in BulkShrinks while a queue
+	// stands. Otherwise it takes BulkDrift, if the delay is off by as much as the flows may add.
+	BulkGrows   = 100 * time.Millisecond
+	BulkShrinks = 300 * time.Millisecond
+	BulkDrift   = 2 * time.Second
+	// BulkMemory is the time over which the delay and the flows' bytes are measured, and UsualDelayMemory that for the usual delay.
+	BulkMemory       = 100 * time.Millisecond
+	UsualDelayMemory = time.Second
+)
