@@ -94,18 +94,6 @@ type Queueing struct {
 // Queueing is as of the last tick.
 func (d *Detector) Queueing() Queueing { return d.queueing }
 
-// NetworkDelay returns how long replication waits for this node's link, or for any partner's. A node that is
-// short of CPU is late too, but fewer bytes would hardly help it. So nothing is known while one is.
-func (d *Detector) NetworkDelay(anyLink bool) time.Duration {
-	if d.View().Any(func(m *health.Member) bool { return m.Reachable && m.Said.Busy && m.Fault == health.None }) {
-		return 0
-	}
-	if anyLink {
-		return d.load.OnLinks(d.queueing.Longest)
-	}
-	return d.load.OnLinks(d.queueing.Own)
-}
-
 func (d *Detector) measureQueueing() (q Queueing) {
 	delays, view := make([]time.Duration, 0, 8), d.View()
 	for i := range view.Members {

@@ -10,11 +10,9 @@ import (
 
 const (
 	// leastPage is the smallest grant, unless less is asked for.
-	leastPage = 16 << 10
+	leastPage = 8 << 10
 	// searchBytes is the least that a read is charged for its CPU. Bytes that needed none are charged 1/unreadDiscount.
 	searchBytes, unreadDiscount = 8 << 10, 8
-	// linkBurst may be sent at once while the links are not known to be a limit.
-	linkBurst = 1 << 20
 	// maxGrants bounds one flow's reads under way, which a slow disk would let pile up.
 	maxGrants = 64
 	// grantsPerTurn bounds the work of a turn, since a grant may be charged nothing.
@@ -47,6 +45,8 @@ type Load struct {
 	Delay time.Duration
 	// Rationing is set while this node rations appends.
 	Rationing bool
+	// Shared is set while a partner's budget IsFilling.
+	Shared bool
 }
 
 // A Budget is what all of a node's bulk flows share: whatever its links (spare.go) and its CPU (leisure.go)
@@ -74,8 +74,8 @@ type balance struct {
 	binding bool
 }
 
-func (b *balance) earn(rate float64, elapsed time.Duration, burst float64) {
-	b.bytes = min(b.bytes+rate*elapsed.Seconds(), max(rate*timing.BulkBurst.Seconds(), burst))
+func (b *balance) earn(rate float64, elapsed time.Duration) {
+	b.bytes = min(b.bytes+rate*elapsed.Seconds(), rate*timing.BulkBurst.Seconds())
 }
 
 type queue struct {
@@ -135,10 +135,11 @@ func (b *Budget) Ask(f Flow, most int, start func(Grant)) {
 // PageBytes returns how large a page may be that could have so many. On a slow link a whole one
 // would hold up the appends behind it for longer than the rate allows for.
 func (b *Budget) PageBytes(most int) int {
-	if !b.spare.cautious() {
-		return most
+	span := timing.BulkBurst
+	if b.spare.cautious() {
+		span = timing.BulkSpan
 	}
-	page := max(int(b.spare.perSecond()*timing.BulkSpan.Seconds()), leastPage)
+	page := max(int(b.spare.perSecond()*span.Seconds()), leastPage)
 	if page < most {
 		b.link.binding = true
 	}
@@ -155,6 +156,15 @@ func (b *Budget) Waiting() (asks int) {
 	}
 	return asks
 }
+
+// IsCautious reports whether the links are known to be a limit.
+func (b *Budget) IsCautious() bool { return b.spare.cautious() }
+
+// IsFilling reports whether the flows take what the links can spare, and so may be the cause of a delay.
+func (b *Budget) IsFilling() bool { return b.spare.cautious() && !b.spare.few() }
+
+// NoteFollowed counts records that have come from other writers.
+func (b *Budget) NoteFollowed(bytes int) { b.spare.followed.Add(bytes) }
 
 // NoteRelayed says that a flow crosses a peer's link too.
 func (b *Budget) NoteRelayed() { b.relayedFor = timing.BulkDrift }
@@ -202,12 +212,8 @@ func (b *Budget) step(now time.Duration) {
 	if b.stepping {
 		b.leisure.adjust(elapsed, b.cpu.binding)
 	}
-	burst := 0.0
-	if !b.spare.cautious() {
-		burst = linkBurst
-	}
-	b.link.earn(b.spare.perSecond(), elapsed, burst)
-	b.cpu.earn(b.leisure.perSecond(), min(elapsed, timing.BulkBurst), 0)
+	b.link.earn(b.spare.now(), elapsed)
+	b.cpu.earn(b.leisure.perSecond(), min(elapsed, timing.BulkBurst))
 	b.cpu.binding = false
 	b.steppedAt = now
 }

@@ -6,9 +6,13 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// The links' spare rate is in bytes a second. It never falls to nothing, or a busy cluster would
-// stay short of copies, and its readers would never finish.
-const leastSpare, firstSpare, mostSpare = 128 << 10, 16 << 20, 4 << 30
+const (
+	// The links' spare rate is in bytes a second. It never falls to nothing, or a busy cluster would
+	// stay short of copies, and its readers would never finish.
+	leastSpare, firstSpare, mostSpare = 128 << 10, 2 << 20, 4 << 30
+	// Nor does it fall below 1/floorShare of the records that the node follows: so little is not what delays those.
+	floorShare = 8
+)
 
 // A spare is the rate that the links can carry beside replication, without delaying it.
 //
@@ -17,12 +21,19 @@ const leastSpare, firstSpare, mostSpare = 128 << 10, 16 << 20, 4 << 30
 // empty, since appends arrive in bursts, and would queue for long behind a flow that took all the rest.
 type spare struct {
 	rate float64
-	// mean is the recent delay, and usual what that is without bulk flows, as on a way with jitter.
+	// proven is the most that the flows have sent since a queue last stood. An unused rate returns to it.
+	proven float64
+	// limit is the rate at which they last yielded, yieldedFor ago. It is 0 unless it is cautious.
+	limit      float64
+	yieldedFor time.Duration
+	// mean is the recent delay, and usual what that is without the flows, as on a way with jitter.
 	mean, usual time.Duration
-	// standingFor is how long every delay has been long, and cautiousFor how much longer the links count as a limit.
-	standingFor, cautiousFor time.Duration
-	// sent has the flows' bytes, and carried what that was before the delay grew.
-	sent, carried Recent
+	// excess is by how much the last delay was long, or 0.
+	excess time.Duration
+	// These say how long the delay has been long, the rate has been too low, and a deep cut has been of no use.
+	standingFor, tooLowFor, futileFor time.Duration
+	// sent has the flows' bytes, and carried what that was before the delay grew. followed has replication's.
+	sent, carried, followed Recent
 }
 
 func (s *spare) perSecond() float64 {
@@ -32,58 +43,107 @@ func (s *spare) perSecond() float64 {
 	return s.rate
 }
 
-func (s *spare) cautious() bool { return s.cautiousFor > 0 }
+// now is the rate, less what it takes to drain a long queue before appends are rationed for it.
+func (s *spare) now() float64 {
+	return max(s.perSecond()*growth(-s.excess, 2*timing.BackgroundDelay), s.floor())
+}
 
-func sentPerSecond(m Recent) float64 { return float64(m) / timing.BulkMemory.Seconds() }
+func (s *spare) cautious() bool { return s.limit != 0 }
+
+func bulkPerSecond(m Recent) float64 { return float64(m) / timing.BulkMemory.Seconds() }
+
+func (s *spare) floor() float64 { return max(leastSpare, bulkPerSecond(s.followed)/floorShare) }
+
+// tolerated is how much the flows may add to the mean delay.
+func (s *spare) tolerated() time.Duration {
+	return min(max(s.usual/2, timing.LeastBulkDelay), timing.BackgroundDelay)
+}
+
+// fault is 0 when they add that much, and -1 when they add nothing.
+func (s *spare) fault() float64 { return max(float64(s.mean-s.usual)/float64(s.tolerated())-1, -1) }
 
 // adjust lets a step of time pass. binding says that the rate has held a flow back. Otherwise it
 // is not being tried, and would grow without bound.
 func (s *spare) adjust(step time.Duration, load Load, binding bool) {
-	s.rate = s.perSecond()
 	s.sent.Fade(step, timing.BulkMemory)
-	tolerated := min(max(s.usual, timing.LeastBulkDelay), timing.BackgroundDelay)
+	s.followed.Fade(step, timing.BulkMemory)
 	// One lost packet looks like a long queue, so no delay counts for more than a few times the aim.
-	s.mean = follow(s.mean, min(load.Delay, s.usual+4*tolerated), step, timing.BulkMemory)
-	s.learnUsual(step, load.Rationing, s.mean > s.usual+tolerated)
+	s.mean = follow(s.mean, min(load.Delay, s.usual+4*s.tolerated()), step, timing.BulkMemory)
+	s.excess = max(load.Delay-s.usual-timing.BackgroundDelay, 0)
+	if s.excess > 0 {
+		s.standingFor = min(s.standingFor+step, timing.StandingQueue)
+	} else { // One short delay may only mean that the queue has held up the heartbeats too.
+		s.standingFor = max(s.standingFor-2*step, 0)
+	}
+	inUse := binding || bulkPerSecond(s.sent) > s.floor()
+	s.learnUsual(step, load, inUse)
 
-	s.standingFor += step
-	if load.Delay < s.usual+timing.BackgroundDelay {
-		s.standingFor = 0
-	}
-	standing := s.standingFor >= timing.StandingQueue
-	// fault is 0 at the aim, and -1 with no more than the usual delay.
-	fault := max(float64(s.mean-s.usual)/float64(tolerated)-1, -1)
-	inUse := binding || sentPerSecond(s.sent) > leastSpare
-	s.cautiousFor = max(s.cautiousFor-step, 0)
+	s.rate = s.perSecond()
+	s.yieldedFor += step
 	switch {
-	case inUse && standing:
-		s.rate = min(s.rate, sentPerSecond(s.sent)) * growth(-step, timing.BulkShrinks)
-		s.cautiousFor = timing.BulkCaution
-	case inUse && s.cautious() && fault > 0:
-		s.rate *= growth(time.Duration(-fault*float64(step)), timing.BulkDrift)
-		s.cautiousFor = timing.BulkCaution
-	case binding && s.cautious():
-		// The longer it has not had to yield, the further the rate probably is from the limit.
-		haste := 1 + float64(timing.BulkCaution-s.cautiousFor)/float64(timing.BulkDrift)
-		s.rate *= growth(time.Duration(-fault*haste*float64(step)), timing.BulkDrift)
-	case binding && s.standingFor == 0:
+	case inUse && s.standingFor >= timing.StandingQueue:
+		if !s.cautious() {
+			s.rate = min(s.rate, bulkPerSecond(s.sent))
+		}
+		s.yield(s.rate * growth(-step, timing.BulkShrinks))
+	case s.cautious():
+		s.holdDelay(step, inUse, binding)
+	case s.standingFor > 0: // A queue may be building.
+	case binding:
 		s.rate *= growth(step, timing.BulkGrows)
-	case !s.cautious():
-		s.rate = max(s.rate, firstSpare)
+		s.proven = max(s.proven, bulkPerSecond(s.sent))
+	default:
+		// A link that carries so much for replication is not swamped by as much again.
+		rest := max(firstSpare, s.proven, bulkPerSecond(s.followed))
+		s.rate = max(rest, rest+(s.rate-rest)*growth(-step, timing.BulkSearch))
 	}
-	s.rate = min(max(s.rate, leastSpare), mostSpare)
+	s.rate = min(max(s.rate, s.floor()), mostSpare)
 }
 
+func (s *spare) yield(rate float64) {
+	s.rate = max(rate, s.floor())
+	s.limit, s.proven = s.rate, s.rate
+	s.yieldedFor, s.tooLowFor = 0, 0
+}
+
+// holdDelay is an integral controller of the mean delay. Caution ends once the last limit is far behind, or long ago.
+func (s *spare) holdDelay(step time.Duration, inUse, binding bool) {
+	const farBehind = 16
+	switch fault := s.fault(); {
+	case inUse && fault > 0:
+		s.yield(s.rate * growth(time.Duration(-fault*float64(step)), timing.BulkDrift))
+	case binding:
+		// The longer it has been too low, the further it probably is from what the links can spare.
+		s.tooLowFor += step
+		haste := 1 + float64(s.tooLowFor)/float64(timing.BulkSearch)
+		s.rate *= growth(time.Duration(-fault*haste*float64(step)), timing.BulkDrift)
+	}
+	if s.rate > farBehind*s.limit || s.yieldedFor > timing.BulkCaution {
+		s.limit = 0
+	}
+}
+
+// few reports whether the flows send too little to be the cause of a delay.
+func (s *spare) few() bool { return s.sent < s.carried/4 || bulkPerSecond(s.sent) < 2*s.floor() }
+
 // learnUsual accepts a delay that is there without the flows, or that stays though they have been cut to a quarter.
-// The queue that rationing keeps standing is never accepted.
-func (s *spare) learnUsual(step time.Duration, rationing, late bool) {
-	if !late {
+// It never accepts a queue that rationing or a partner's flows keep standing, or one so long that rationing is near.
+func (s *spare) learnUsual(step time.Duration, load Load, inUse bool) {
+	const longest = timing.RationAtDelay / 2
+	if s.fault() < -0.75 {
 		s.carried = s.sent
 	}
-	switch few := s.sent < s.carried/4 || sentPerSecond(s.sent) < 2*leastSpare; {
-	case rationing:
-		s.usual = follow(s.usual, 0, step, timing.UsualDelayMemory)
-	case few || s.mean < s.usual:
-		s.usual = min(follow(s.usual, s.mean, step, timing.UsualDelayMemory), timing.RationAtDelay/2)
+	s.futileFor += step
+	if !s.few() || load.Shared || load.Rationing || s.fault() < -0.75 || load.Delay >= longest {
+		s.futileFor = 0
+	}
+	switch {
+	case load.Rationing:
+		s.usual = min(s.usual, timing.TargetDelay/3)
+	case s.futileFor >= timing.FutileYielding:
+		s.futileFor = 0
+		s.usual = min(s.mean, longest)
+	case !inUse && !load.Shared || s.mean < s.usual:
+		s.usual = min(follow(s.usual, s.mean, step, timing.UsualDelayMemory), longest)
 	}
 }

@@ -207,6 +207,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	}
 	n.shards.ReceiveBeforeLog(e)
 	n.sessions.NoteFollowed(e)
+	n.noteFollowed(e)
 	if !n.store.HasOldMap() { // See epochstore/oldmap.go.
 		n.log.Receive(e)
 	}

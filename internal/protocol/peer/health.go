@@ -45,6 +45,8 @@ type Heartbeat struct {
 	DiskClock time.Duration `cbor:"11,keyasint,omitempty"`
 	// Queueing is how long the receiver's replication lane has lately waited on its way to the sender.
 	Queueing time.Duration `cbor:"13,keyasint,omitempty"`
+	// Filling means that the sender's bulk flows take what a link can spare, so a short queue may be theirs.
+	Filling bool `cbor:"70,keyasint,omitempty"`
 	// Packets is set if some of those that the sender has lately sent the receiver were lost.
 	Packets *Packets `cbor:"14,keyasint,omitempty"`
 	// DeadLanes is the lanes on which nothing comes from the receiver.

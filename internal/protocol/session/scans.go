@@ -13,11 +13,14 @@ const smallRead = 32 << 10
 
 // PageBytes returns how large a scan's page may be that could have so many.
 func (s *Session) PageBytes(m *api.Scan, most int) int {
-	bytes := s.set.host.Bulk.PageBytes(most)
-	if m.Limit != 0 {
-		bytes = max(bytes, smallRead)
+	least := 0
+	switch bulk := &s.set.host.Bulk; {
+	case !bulk.IsCautious():
+		least = 2 * smallRead // A short history still comes in one page.
+	case m.Limit != 0:
+		least = smallRead
 	}
-	return bytes
+	return max(s.set.host.Bulk.PageBytes(most), least)
 }
 
 // EndScanWith is EndScan for a scan that has read so many bytes. It calls answer in their turn,

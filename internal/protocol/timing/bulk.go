@@ -10,11 +10,11 @@ const (
 	// BulkBurst is the most time whose unused rate can be saved up.
 	BulkBurst = 8 * BulkStep
 	// The links are a limit once replication has waited BackgroundDelay longer than usual, throughout StandingQueue.
-	// They count as one until BulkCaution after the flows last had to yield.
+	// They count as one until at most BulkCaution after the flows last had to yield.
 	BackgroundDelay = 8 * time.Millisecond
 	StandingQueue   = 60 * time.Millisecond
-	BulkCaution     = 5 * time.Second
-	// Meanwhile the flows may add as much to the mean delay as is usual: at least LeastBulkDelay, and at most
+	BulkCaution     = time.Minute
+	// Meanwhile the flows may add half to the usual delay: at least LeastBulkDelay, and at most
 	// BackgroundDelay. A page then has BulkSpan of their rate.
 	LeastBulkDelay = time.Millisecond
 	BulkSpan       = 2 * time.Millisecond
@@ -22,9 +22,13 @@ const (
 	BackgroundSpan = 10 * time.Millisecond
 	// The rate grows e-fold in BulkGrows until the links are a limit, and shrinks as much in BulkShrinks while a queue
 	// stands. Otherwise it takes BulkDrift, if the delay is off by as much as the flows may add.
-	BulkGrows   = 100 * time.Millisecond
-	BulkShrinks = 300 * time.Millisecond
+	// It grows that much faster again for each BulkSearch that it has been too low.
+	BulkGrows   = 50 * time.Millisecond
+	BulkShrinks = 200 * time.Millisecond
 	BulkDrift   = 2 * time.Second
+	BulkSearch  = 500 * time.Millisecond
+	// FutileYielding is how long a delay must outlast a deep cut before it is taken to have another cause.
+	FutileYielding = 500 * time.Millisecond
 	// BulkMemory is the time over which the delay and the flows' bytes are measured, and UsualDelayMemory that for the usual delay.
 	BulkMemory       = 100 * time.Millisecond
 	UsualDelayMemory = time.Second

@@ -202,7 +202,15 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"background-yields", "a node that returns fills its link with repair, and appends wait",
 		story("TestAFreezeOnBusyLinksIsSoonForgotten"), []Edit{
-			{"protocol/flow/background.go", "case b.delay > timing.BackgroundDelay:", "case false:"},
+			{"protocol/flow/spare.go", "case inUse && s.standingFor >= timing.StandingQueue:", "case false:"},
+		}},
+	{"bulk-holds-delay", "a backfill takes all that appends leave of a link, and their bursts queue behind it",
+		story("TestReadsOfHistoryGiveWayToAppends"), []Edit{
+			{"protocol/flow/spare.go", "case inUse && fault > 0:", "case false:"},
+		}},
+	{"bulk-accepts-jitter", "jitter is taken for a queue, and repair and backups crawl",
+		Test{"protocol/flow", "TestJitterIsNoQueue"}, []Edit{
+			{"protocol/flow/spare.go", "case s.futileFor >= timing.FutileYielding:", "case false:"},
 		}},
 	{"end-without-writer", "a recovery waits for records that a writer with a wrong MTU can't send",
 		story("TestAWrongMTUCostsUnderASecondOnce"), []Edit{

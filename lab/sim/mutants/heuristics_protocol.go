@@ -219,8 +219,8 @@ var protocolHeuristics = []Heuristic{
 			{"protocol/watch/watches.go", "max(commitWait, timing.ShortestBatchGap)", "timing.ShortestBatchGap"},
 		}},
 	{"catch-up-backs-off", "watchers that are behind are read for at full rate on a node whose turns are late",
-		Test{"protocol/watch", "TestTheRateFollowsLateness"}, []Edit{
-			{"protocol/watch/pace.go", "p.extra = p.extra * 3 / 4", ""},
+		Test{"protocol/flow", "TestTheRateFollowsLateness"}, []Edit{
+			{"protocol/flow/leisure.go", "l.extra = l.extra * 3 / 4", ""},
 		}},
 	{"shared-pages", "each watcher of a herd reads the same records from the disk",
 		Test{"protocol/watch", "TestAHerdSharesItsPages"}, []Edit{

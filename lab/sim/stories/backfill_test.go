@@ -1,0 +1,155 @@
+package stories
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// In these stories appends use a third of the links, and others then want old events as fast as they can get them.
+
+const (
+	backfillStreams, backfillEvents = 12, 1000
+	// backfillAppends a second take a third of what each link sends.
+	backfillAppends = linkCapacity / 2
+)
+
+type backfill struct {
+	*story
+	streams []string
+	// waits has those of the appends since measure began.
+	waits []time.Duration
+}
+
+func beginBackfill(t *testing.T) *backfill {
+	b := &backfill{story: begin(t, sim.Config{LinkRate: linkRate, Shards: backfillStreams})}
+	for _, n := range b.Nodes {
+		n.SetLinkRate(100 * linkRate)
+	}
+	writer, padding := b.NewClient(), strings.Repeat("x", linkEventBytes)
+	for i := 0; len(b.streams) < backfillStreams; i++ {
+		if stream := fmt.Sprint("old/", i); int(b.ShardOf(stream)) == len(b.streams) {
+			b.streams = append(b.streams, stream)
+			for range backfillEvents / 100 {
+				writer.Append(stream, slices.Repeat([]string{padding}, 100)...).Must()
+			}
+		}
+	}
+	for _, n := range b.Nodes {
+		n.SetLinkRate(linkRate)
+	}
+	random := rand.New(rand.NewPCG(*seed, 1))
+	var arrive func()
+	arrive = func() {
+		sent := b.Now()
+		writer.Append(fmt.Sprint("new/", random.IntN(100)), writer.Unique()+padding).Then = func(op *sim.Op) {
+			b.expect(op.Err == nil, "an append failed: %v", op.Err)
+			b.waits = append(b.waits, b.Now()-sent)
+		}
+		b.After(time.Duration(random.ExpFloat64()*float64(time.Second)/backfillAppends), arrive)
+	}
+	arrive()
+	return b
+}
+
+// p99 lets some time pass, and returns that of the appends' waits in it.
+func (b *backfill) p99(d time.Duration) time.Duration {
+	b.waits = nil
+	b.Run(d)
+	b.expect(float64(len(b.waits)) > 0.9*backfillAppends*d.Seconds(), "only %d appends were acknowledged in %v", len(b.waits), d)
+	slices.Sort(b.waits)
+	return b.waits[len(b.waits)*99/100]
+}
+
+// expectToYield starts a backfill, whose events got counts. It may take a moment to find the links' limit.
+func (b *backfill) expectToYield(leastShare float64, start func() (got func() int)) {
+	const length = 8 * time.Second
+	calm := b.p99(length / 2)
+	got := start()
+	first := b.p99(2 * time.Second)
+	before := got()
+	beside := b.p99(length)
+	share := float64((got()-before)*linkEventBytes) / length.Seconds() / float64(len(b.Nodes)*linkRate)
+	b.t.Logf("p99 %v when calm, %v at first, then %v, beside a backfill on %.0f%% of the links", calm, first, beside, 100*share)
+	atMost(b.story, "the p99 as a backfill begins", first, time.Second)
+	atMost(b.story, "the p99 beside a backfill", beside, 2*calm)
+	b.expect(share >= leastShare, "the backfill got %.0f%% of the links", 100*share)
+}
+
+// readAgainAndAgain has each stream read by a client of its own.
+func (b *backfill) readAgainAndAgain(newClient func(*story, int) *sim.Client) (got func() int) {
+	events := 0
+	for i, stream := range b.streams {
+		reader := newClient(b.story, i)
+		var read func(from *uint64)
+		read = func(from *uint64) {
+			reader.Scan(b.ShardOf(stream), &api.Scan{Filter: sim.Stream(stream), From: from}).Then = func(op *sim.Op) {
+				b.expect(op.Err == nil, "a read failed: %v", op.Err)
+				events += len(op.Response.Entries)
+				if r := op.Response; r.Next < r.End {
+					read(&r.Next)
+				} else {
+					read(nil)
+				}
+			}
+		}
+		read(nil)
+	}
+	return func() int { return events }
+}
+
+func TestReadsOfHistoryGiveWayToAppends(t *testing.T) {
+	b := beginBackfill(t)
+	b.expectToYield(0.1, func() func() int { return b.readAgainAndAgain(direct) })
+	reader, last := b.NewClient(), &api.Scan{Filter: sim.Stream(b.streams[0]), Backward: true, Limit: 5}
+	reader.Scan(b.ShardOf(b.streams[0]), last).Must()
+	for range 10 {
+		asked := b.Now()
+		got := reader.Scan(b.ShardOf(b.streams[0]), last).Must().Response.Entries
+		b.expect(len(got) == 5, "a small read got %d events", len(got))
+		atMost(b.story, "a small read beside the backfill", b.Now()-asked, calmWait/2)
+		b.Run(calmWait)
+	}
+}
+
+func TestForwardedReadsOfHistoryGiveWayToAppends(t *testing.T) {
+	b := beginBackfill(t)
+	b.expectToYield(0.03, func() func() int {
+		return b.readAgainAndAgain(func(s *story, _ int) *sim.Client { return s.NewClientOf(s.Nodes[0]) })
+	})
+}
+
+func TestWatchesThatAreBehindGiveWayToAppends(t *testing.T) {
+	b := beginBackfill(t)
+	b.expectToYield(0.1, func() func() int {
+		var watches []*sim.Watch
+		for _, stream := range b.streams {
+			config := clientcore.WatchConfig{Shard: uint32(b.ShardOf(stream)), Filter: sim.Stream(stream), From: new(uint64), Window: 1 << 20}
+			watches = append(watches, b.NewClient().Subscribe(config))
+		}
+		return func() (events int) {
+			for _, w := range watches {
+				events += len(w.Entries)
+			}
+			return events
+		}
+	})
+}
+
+func TestAGroupsBacklogGivesWayToAppends(t *testing.T) {
+	b := beginBackfill(t)
+	b.expectToYield(0.1, func() func() int {
+		client := b.NewClient()
+		member := client.NewConsumer(client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "late", Streams: "old/"}))
+		member.Concurrency, member.MaxBatch = backfillStreams, 100
+		member.Start()
+		return func() int { return len(member.Handled) }
+	})
+}
