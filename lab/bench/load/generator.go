@@ -60,6 +60,8 @@ type generator struct {
 	// lagging counts the watchers that have not yet had all that was written by quiet.
 	lagging atomic.Int64
 	tasks   sync.WaitGroup
+
+	backlogTurns backlogTurns
 }
 
 // Run plays a share of a plan to its end, or until ctx ends.
@@ -101,12 +103,13 @@ func Run(ctx context.Context, config Config) error {
 func newGenerator(config Config) *generator {
 	w := config.Plan.Workload
 	g := &generator{
-		Config:   config,
-		workload: w,
-		names:    newNames(config.Plan),
-		machines: map[int]*machine{},
-		streams:  draw.NewZipf(w.Appends.Streams, w.Appends.Zipf),
-		replays:  draw.NewZipf(w.Appends.Streams, w.Replays.Zipf),
+		backlogTurns: newBacklogTurns(),
+		Config:       config,
+		workload:     w,
+		names:        newNames(config.Plan),
+		machines:     map[int]*machine{},
+		streams:      draw.NewZipf(w.Appends.Streams, w.Appends.Zipf),
+		replays:      draw.NewZipf(w.Appends.Streams, w.Replays.Zipf),
 	}
 	g.quiet.Store(int64(history.Never))
 	for _, group := range w.Registrations {

@@ -203,6 +203,7 @@ func (w *watcher) open(ctx context.Context) (watch, error) {
 
 // read records what the watcher gets, until it fails or is current.
 func (w *watcher) read(ctx context.Context, watch watch, asked, until time.Duration) error {
+	backlog := backlogReader{turns: w.backlogTurns}
 	for asked < until {
 		e, err := watch.Next(ctx)
 		if err != nil {
@@ -211,6 +212,9 @@ func (w *watcher) read(ctx context.Context, watch watch, asked, until time.Durat
 		got := w.Clock.Now()
 		if err := w.take(&e, asked, got); err != nil {
 			return err
+		}
+		if backlog.took(got - asked) {
+			got = w.Clock.Now()
 		}
 		asked = got
 	}
