@@ -6,6 +6,6 @@
 
 **Fix.** Each range states its tenant, and every replica's table knows in which services each tenant has an instance. A filter is warned only if it picks such a service, which one binary search tells. A walk over the services of a prefix would have cost that much for each progress mark, in the middle of a flood.
 
-**Cost.** With tokens, every replica keeps an index entry for each pair of a tenant and a service, and updates it with each change to the registry. [Beyond eight flooding tenants](nine-floods-warn-other-tenants.md) in one shard, the last range is for everybody's services again. The ranges have a new key in the message, and a node that doesn't know it warns all.
+**Cost.** With tokens, every replica keeps an index entry for each pair of a tenant and a service, and updates it with each change to the registry. [Beyond eight flooding tenants](nine-floods-warn-other-tenants.md) in one shard, the last range was for everybody's services again, until that was fixed too. The ranges have a new key in the message, and a node that doesn't know it warns all.
 
 **Tests.** `TestAFloodPutsNoWarningOnAnothersServicesThatSortAmongItsOwn` failed before. `TestServicesHaveAllThatWereAddedAndNoneOfOtherTenants` checks the index and the ranges against a walk.

@@ -13,7 +13,7 @@ import (
 )
 
 func TestServicesHaveAllThatWereAddedAndNoneOfOtherTenants(t *testing.T) {
-	const tenants, toldApart = 12, 8
+	const tenants, named = 12, 8
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 200 {
 		table := NewTable()
@@ -36,7 +36,7 @@ func TestServicesHaveAllThatWereAddedAndNoneOfOtherTenants(t *testing.T) {
 				set, added = set.Add(peer.Span{Tenant: reg.tenant, First: reg.Service, Last: reg.Service}), append(added, reg)
 			}
 		}
-		if len(set) > toldApart {
+		if len(set) > int(flooding) || len(set) > named && slices.ContainsFunc(set[named:], func(s peer.Span) bool { return len(s.First)+len(s.Last) > 4 }) {
 			t.Fatalf("%v is too long", set)
 		}
 		for _, reg := range all {
@@ -44,7 +44,7 @@ func TestServicesHaveAllThatWereAddedAndNoneOfOtherTenants(t *testing.T) {
 				picks := func(r *Registration) bool {
 					return r.tenant <= flooding && (r.Service == f.Name || f.Class == record.Prefix && strings.HasPrefix(r.Service, f.Name))
 				}
-				must, may := slices.ContainsFunc(added, picks), slices.ContainsFunc(all, picks) || flooding > toldApart
+				must, may := slices.ContainsFunc(added, picks), slices.ContainsFunc(all, picks)
 				if got := table.Meets(f, set); got && !may || must && !got {
 					t.Fatalf("round %d: %v meets %v: %v", round, f, set, got)
 				}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -55,12 +54,9 @@ func TestAFloodPutsNoWarningOnAnothersServiceAfterAHandover(t *testing.T) {
 
 func TestEightTenantsFloodsPutNoWarningOnAnothersService(t *testing.T) { floodAround(t, 8) }
 
-func TestNineTenantsFloodsPutNoWarningOnAnothersService(t *testing.T) {
-	if knownbug.Expect(t, "nine-floods-warn-other-tenants", `another tenant's service is warned`) {
-		return
-	}
-	floodAround(t, 9)
-}
+func TestNineTenantsFloodsPutNoWarningOnAnothersService(t *testing.T) { floodAround(t, 9) }
+
+func TestAHundredTenantsFloodsPutNoWarningOnAnothersService(t *testing.T) { floodAround(t, 100) }
 
 // floodAround has so many tenants flood, whose services sort on both sides of a quiet one's.
 func floodAround(t *testing.T, tenants int) {
@@ -77,7 +73,11 @@ func floodAround(t *testing.T, tenants int) {
 	s.Writer(0).TenantLags = lags
 	s.Run(10 * time.Second)
 	for _, n := range s.Nodes {
-		s.expect(s.lookUpAt(n, "a0").ExpiryHeld, "the late lease is listed without a warning at %v", n)
+		for i := range tenants {
+			for _, service := range []string{fmt.Sprint("a", i), fmt.Sprint("z", i)} {
+				s.expect(s.lookUpAt(n, service).ExpiryHeld, "the late lease of %s is listed without a warning at %v", service, n)
+			}
+		}
 		s.expect(!s.lookUpAt(n, "m").ExpiryHeld, "another tenant's service is warned at %v", n)
 	}
 }
