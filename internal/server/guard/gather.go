@@ -45,7 +45,7 @@ func (g *gathering) Take(bytes int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	covered := g.held+bytes <= max(g.reserved, freeBytes)
-	jumpsTheLine := !covered && g.reserved == 0 && len(g.account.lines[g.hold.use]) > 0
+	jumpsTheLine := !covered && g.reserved == 0 && len(g.account.lines[g.hold.use]) > 0 && !g.hold.mayPass(g.held+bytes-freeBytes)
 	if g.wanted > 0 || jumpsTheLine || !g.resize(g.held+bytes, g.reserved) {
 		g.wanted = max(g.wanted, g.held) + bytes
 		return false

@@ -95,9 +95,17 @@ func (e oneEvent) Watch(_ *api.WatchRequest, stream api.Tideline_WatchServer) er
 }
 
 func TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken(t *testing.T) {
+	watchBesideStoppedWatchers(t, 50_000)
+}
+
+func TestWatchersThatStopReadingHoldUpNoWatchOfEventsAsLarge(t *testing.T) {
 	if knownbug.Expect(t, "stopped-watchers-hold-the-room", "a watch of another stream waited") {
 		return
 	}
+	watchBesideStoppedWatchers(t, megabyte)
+}
+
+func watchBesideStoppedWatchers(t *testing.T, eventBytes int) {
 	synctest.Test(t, func(t *testing.T) {
 		pass, err := New(true, Limits{Bytes: MinBytes}).Admit("")
 		if err != nil {
@@ -114,7 +122,7 @@ func TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken(t *testing.T) {
 		}
 		synctest.Wait()
 		began := time.Now()
-		err = watch(50_000, func(context.Context, any) error { return nil })
+		err = watch(eventBytes, func(context.Context, any) error { return nil })
 		if took := time.Since(began); took > 2*time.Second {
 			t.Fatalf("a watch of another stream waited %v: %v", took, err)
 		}

@@ -206,7 +206,7 @@ func (h *Reservation) makeRoom(growth int) (evicted []*Reservation, ok bool) {
 	for {
 		var victim *Reservation
 		switch {
-		case u.used+growth > limit, h.deferrable && u.used-h.size > q.useLimit/2:
+		case u.used+growth > limit, h.deferrable && u.used-h.size > q.useLimit/2 && !h.passesLarger(h.size+growth):
 			victim = q.stalled(h.use)
 		case h.crowdsOutCalls(growth):
 			victim = cmp.Or(q.stalled(Deliveries), q.stalled(Answers))
@@ -225,6 +225,22 @@ func (h *Reservation) makeRoom(growth int) (evicted []*Reservation, ok bool) {
 		victim.close()
 		evicted = append(evicted, victim)
 	}
+}
+
+// passesLarger reports whether a delivery of some size need not wait for watchers with far larger events, which may
+// have stopped reading. It can't starve those: once theirs have been read or ended, the oldest hold is a small one.
+func (h *Reservation) passesLarger(size int) bool {
+	const farLarger = 8
+	oldest := first(&h.quota.byUse[h.use].holds)
+	return h.use == Deliveries && oldest != nil && oldest != h && farLarger*size <= oldest.size
+}
+
+// mayPass is passesLarger for a caller without the pool's lock.
+func (h *Reservation) mayPass(size int) bool {
+	p := h.quota.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return h.passesLarger(size)
 }
 
 // crowdsOutCalls reports whether answers and deliveries together would have over three quarters of
