@@ -69,4 +69,4 @@ A hedge must never be able to feed a collapse, which is when every write has wai
 
 - A single `Append` over gRPC or HTTP has crossed the link before the node can object. It waits for credit in the gateway, which holds back callers with a bounded number of calls. [Callers without a bound can fill a link](../docs/limits.md#overload).
 - Go programs from before credit ignore it. They still pace themselves, and newer clients are left at least a quarter of what those send.
-- Reads of history and watchers' deliveries don't yield to replication.
+- Reads of history and watchers that were behind didn't yield to replication. They now share [one budget](one-budget.md) with repair.

@@ -58,7 +58,7 @@ absent, with no memory pressure. We never learned why. Those few are now read in
 
 ## Giving way
 
-Catch-up used to start 16 reads in every turn, whatever else was waiting. Now it has a rate (`watch/pace.go`), which falls when the node's
+Catch-up used to start 16 reads in every turn, whatever else was waiting. Now it has a rate (since then part of [one budget](one-budget.md)), which falls when the node's
 thread is late.
 
 The first version (row 1) protected the appends and hardly caught up at all. On a full machine the thread is always late, so it read
