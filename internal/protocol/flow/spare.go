@@ -60,15 +60,18 @@ func (s *spare) tolerated() time.Duration {
 }
 
 // fault is 0 when they add that much, and -1 when they add nothing.
-func (s *spare) fault() float64 { return max(float64(s.mean-s.usual)/float64(s.tolerated())-1, -1) }
+func (s *spare) fault() float64 {
+	const most = 4
+	return min(max(float64(s.mean-s.usual)/float64(s.tolerated())-1, -1), most)
+}
 
 // adjust lets a step of time pass. binding says that the rate has held a flow back. Otherwise it
 // is not being tried, and would grow without bound.
 func (s *spare) adjust(step time.Duration, load Load, binding bool) {
 	s.sent.Fade(step, timing.BulkMemory)
 	s.followed.Fade(step, timing.BulkMemory)
-	// One lost packet looks like a long queue, so no delay counts for more than a few times the aim.
-	s.mean = follow(s.mean, min(load.Delay, s.usual+4*s.tolerated()), step, timing.BulkMemory)
+	// One lost packet looks like a long queue, so only so much of a delay counts.
+	s.mean = follow(s.mean, min(load.Delay, s.usual+3*timing.BackgroundDelay), step, timing.BulkMemory)
 	s.excess = max(load.Delay-s.usual-timing.BackgroundDelay, 0)
 	if s.excess > 0 {
 		s.standingFor = min(s.standingFor+step, timing.StandingQueue)
@@ -83,14 +86,16 @@ func (s *spare) adjust(step time.Duration, load Load, binding bool) {
 	switch {
 	case inUse && s.standingFor >= timing.StandingQueue:
 		if !s.cautious() {
-			s.rate = min(s.rate, bulkPerSecond(s.sent))
+			s.rate = min(s.rate, bulkPerSecond(s.sent)) / 2
 		}
 		s.yield(s.rate * growth(-step, timing.BulkShrinks))
 	case s.cautious():
 		s.holdDelay(step, inUse, binding)
 	case s.standingFor > 0: // A queue may be building.
 	case binding:
-		s.rate *= growth(step, timing.BulkGrows)
+		// A queue shows some 30 ms late, so the first signs of one must slow the growth.
+		signs := float64(max(load.Delay-s.usual, 0)) / float64(s.tolerated())
+		s.rate *= growth(time.Duration(float64(step)/max(signs, 1)), timing.BulkGrows)
 		s.proven = max(s.proven, bulkPerSecond(s.sent))
 	default:
 		// A link that carries so much for replication is not swamped by as much again.

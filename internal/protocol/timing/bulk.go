@@ -16,14 +16,14 @@ const (
 	BulkCaution     = time.Minute
 	// Meanwhile the flows may add half to the usual delay: at least LeastBulkDelay, and at most
 	// BackgroundDelay. A page then has BulkSpan of their rate.
-	LeastBulkDelay = time.Millisecond
+	LeastBulkDelay = 300 * time.Microsecond
 	BulkSpan       = 2 * time.Millisecond
 	// Repair asks for BackgroundSpan of the rate at a time.
 	BackgroundSpan = 10 * time.Millisecond
 	// The rate grows e-fold in BulkGrows until the links are a limit, and shrinks as much in BulkShrinks while a queue
 	// stands. Otherwise it takes BulkDrift, if the delay is off by as much as the flows may add.
 	// It grows that much faster again for each BulkSearch that it has been too low.
-	BulkGrows   = 50 * time.Millisecond
+	BulkGrows   = 60 * time.Millisecond
 	BulkShrinks = 200 * time.Millisecond
 	BulkDrift   = 2 * time.Second
 	BulkSearch  = 500 * time.Millisecond
