@@ -2349,6 +2349,8 @@ type Admin struct {
 	Status bool                   `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The address of a node to move everything off.
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The address of a node whose drain is called off. It needs cluster version 4.
+	Undrain string `protobuf:"bytes,300,opt,name=undrain,proto3" json:"undrain,omitempty"`
 	// The address of a node that is gone for good. The answer is CONFLICT while it runs or,
 	// without force, while it may hold a last copy or an absent member may take it for a voter.
 	Remove string `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
@@ -2460,6 +2462,13 @@ func (x *Admin) GetStatus() bool {
 func (x *Admin) GetDrain() string {
 	if x != nil {
 		return x.Drain
+	}
+	return ""
+}
+
+func (x *Admin) GetUndrain() string {
+	if x != nil {
+		return x.Undrain
 	}
 	return ""
 }
@@ -4321,6 +4330,10 @@ type NodeStatus struct {
 	Overloaded bool `protobuf:"varint,68,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// How many shards this node lacks something of. repair_backlog counts only records.
 	RepairShards uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
+	// As in NodeSummary.
+	RepairBytesPerSecond uint64 `protobuf:"varint,300,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	RepairLimitedBy      string `protobuf:"bytes,301,opt,name=repair_limited_by,json=repairLimitedBy,proto3" json:"repair_limited_by,omitempty"`
+	RepairLeftMs         uint64 `protobuf:"varint,302,opt,name=repair_left_ms,json=repairLeftMs,proto3" json:"repair_left_ms,omitempty"`
 	// The version of a map whose voters are those on this node's disk.
 	SavedMapVersion uint64 `protobuf:"varint,129,opt,name=saved_map_version,json=savedMapVersion,proto3" json:"saved_map_version,omitempty"`
 	// No longer set.
@@ -4591,6 +4604,27 @@ func (x *NodeStatus) GetOverloaded() bool {
 func (x *NodeStatus) GetRepairShards() uint32 {
 	if x != nil {
 		return x.RepairShards
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRepairLimitedBy() string {
+	if x != nil {
+		return x.RepairLimitedBy
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRepairLeftMs() uint64 {
+	if x != nil {
+		return x.RepairLeftMs
 	}
 	return 0
 }
@@ -5511,11 +5545,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xc4\n" +
+	"\b_history\"\xdf\n" +
 	"\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
-	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
+	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x19\n" +
+	"\aundrain\x18\xac\x02 \x01(\tR\aundrain\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x14\n" +
 	"\x05force\x18\x1d \x01(\bR\x05force\x12\x1f\n" +
 	"\vaccept_loss\x18\x04 \x01(\bR\n" +
@@ -5755,7 +5790,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x92\x10\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x9e\x11\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5791,7 +5826,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18D \x01(\bR\n" +
 	"overloaded\x12#\n" +
-	"\rrepair_shards\x18E \x01(\rR\frepairShards\x12+\n" +
+	"\rrepair_shards\x18E \x01(\rR\frepairShards\x126\n" +
+	"\x17repair_bytes_per_second\x18\xac\x02 \x01(\x04R\x14repairBytesPerSecond\x12+\n" +
+	"\x11repair_limited_by\x18\xad\x02 \x01(\tR\x0frepairLimitedBy\x12%\n" +
+	"\x0erepair_left_ms\x18\xae\x02 \x01(\x04R\frepairLeftMs\x12+\n" +
 	"\x11saved_map_version\x18\x81\x01 \x01(\x04R\x0fsavedMapVersion\x12&\n" +
 	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
 	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x12\x1b\n" +

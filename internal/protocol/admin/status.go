@@ -86,8 +86,7 @@ func (a *Admin) Status() *api.NodeStatus {
 		status.Report(api.ProblemDiskDamaged.New("the disk has lost data, and the other nodes have yet to make up for all of it"))
 	}
 	status.MapVersion, status.Leader = m.Version, m.Addr(a.store.Leader())
-	records, shards := a.log.History.RepairBacklog()
-	status.RepairBacklog, status.RepairShards = records, uint32(shards)
+	a.log.History.DescribeRepair(status)
 	if m.IsBeingRestored() {
 		status.Report(api.ProblemRestoring.New(restoreProblem))
 	}

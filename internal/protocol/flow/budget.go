@@ -166,6 +166,9 @@ func (b *Budget) IsFilling() bool { return b.spare.cautious() && !b.spare.few() 
 // NoteFollowed counts records that have come from other writers.
 func (b *Budget) NoteFollowed(bytes int) { b.spare.followed.Add(bytes) }
 
+// Followed returns their bytes a second.
+func (b *Budget) Followed() int { return int(bulkPerSecond(b.spare.followed)) }
+
 // NoteRelayed says that a flow crosses a peer's link too.
 func (b *Budget) NoteRelayed() { b.relayedFor = timing.BulkDrift }
 

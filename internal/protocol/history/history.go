@@ -5,8 +5,12 @@
 //	read.go       read across epochs, as far as the horizon and any loss allow
 //	outcome.go    tell found from trimmed, lost and unavailable
 //	fetch.go      get a page of one epoch from memory, the disk or a peer
-//	repair.go     copy what a home should hold and doesn't
-//	packs.go      and do that by whole files, where a peer has them
+//	gaps.go       find what a home should hold and doesn't
+//	repair.go     copy that
+//	packs.go      and do so by whole files, where a peer has them
+//	repairplan.go choose which shard goes next
+//	repairpace.go bound what is in flight, and the rate
+//	repairstatus.go say how fast it goes, and why no faster
 //	refill.go     copy records over the stubs that a history which was given up has left
 //	refilled.go   remember that this is done
 //	complete.go   say whether this node has all that it should
@@ -116,6 +120,8 @@ type Shard struct {
 	segment   shardmap.Segment
 	index     EpochIndex
 	inventory inventory
+	// inRepair is set while the shard is in repair's plan, or has a step under way.
+	inRepair  bool
 	archiver  shardArchiver
 	purging   purging
 	tallies   tallies
@@ -139,6 +145,7 @@ type Shard struct {
 // New returns a History without shards, for a node that has a map.
 func New(c Config, h *host.Host, d *detector.Detector) *History {
 	history := &History{Config: c, Host: h, detector: d, lastFetch: c.FirstFetch, excessLog: excessLog{asked: map[record.ShardID]record.Offset{}}}
+	history.repair.windows = map[shardmap.NodeID]*window{}
 	history.loadPasses()
 	return history
 }

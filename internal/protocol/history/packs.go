@@ -1,7 +1,7 @@
 package history
 
 import (
-	"math"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,27 +21,29 @@ import (
 // were never committed: a gap has none of those, and on one more disk they could be taken for acknowledged.
 
 const (
-	// packsAtOnce lets the peers' disks, the links and this disk work at the same time. It also bounds the memory, at 16 MiB each.
-	packsAtOnce = 4
-	// maxPieceBytes bounds one answer, which a turn has to copy.
-	maxPieceBytes = 1 << 20
+	// maxPieceBytes bounds the answer to a peer, and leastPieceBytes what is asked for under a low --repair-rate.
+	maxPieceBytes, leastPieceBytes = 1 << 20, 4 << 10
 	// maxPackBytes is far more than any disk puts in a pack.
 	maxPackBytes = 256 << 20
+	// mostLostPieces is how many of a pack's pieces are asked for again. A connection that breaks loses all that it had in flight.
+	mostLostPieces = 2 * widestWindow
 )
 
-// A packCopy is a pack on its way from a peer. Its shard is out of the plan meanwhile.
+// A packCopy is a pack on its way from a peer, in pieces that may arrive in any order. Its shard is out of the plan meanwhile.
 type packCopy struct {
 	*shardRepair
-	offer  peer.PackOffer
-	pieces [][]byte
-	got    int
-	// busy is set while it waits for the peer or the disk.
-	busy bool
+	offer peer.PackOffer
+	// unasked has the parts of the file that are neither here nor on their way, and pieces has those that are here, by position.
+	unasked []peer.PackPiece
+	pieces  map[int][]byte
+	// got is in bytes, and lost in pieces.
+	got, lost int
+	failed    bool
 }
 
 // lacks returns the newest gaps, for a peer to choose a pack by, or nil after a copy of those records has failed.
 func (r *shardRepair) lacks() (stretches []record.Stretch) {
-	if r.byPages.Has(r.gaps[len(r.gaps)-1].To - 1) {
+	if r.byPages.Has(r.lastGap().To - 1) {
 		return nil
 	}
 	for _, g := range r.gaps[max(len(r.gaps)-epochsPerLook, 0):] {
@@ -81,57 +83,104 @@ func (s *Shard) sendPiece(from peer.Sender, m peer.Fetch) {
 
 // copyPack takes up a peer's offer. That may answer an earlier request, so it is checked again.
 func (h *History) copyPack(r *shardRepair, offer peer.PackOffer, age time.Duration) {
-	c := &packCopy{shardRepair: r, offer: offer}
+	c := &packCopy{shardRepair: r, offer: offer, unasked: []peer.PackPiece{{Pack: offer.ID, Size: offer.Size}}, pieces: map[int][]byte{}}
 	r.writtenBy = min(r.writtenBy, h.Now()-age)
-	h.repair.copying, h.repair.packs = false, append(h.repair.packs, c)
-	if !isWithin(offer.Stretches, r.lacks()) || offer.Size > maxPackBytes {
+	h.repair.pages--
+	h.repair.packs = append(h.repair.packs, c)
+	if !isWithin(offer.Stretches, r.lacks()) || offer.Size <= 0 || offer.Size > maxPackBytes {
 		h.finishPack(c, false)
 		return
 	}
 	h.ContinueRepair(h.Now())
 }
 
-// continuePacks asks for the next piece of each pack, as far as the pace allows.
-func (h *History) continuePacks(now time.Duration) {
-	for now >= h.repair.readyAt {
-		i := slices.IndexFunc(h.repair.packs, func(c *packCopy) bool { return !c.busy })
-		if i < 0 {
-			return
+// packsInMemory returns the packs whose pieces may be fetched, and whether they leave no room for another.
+func (h *History) packsInMemory() (packs []*packCopy, full bool) {
+	bytes := 0
+	for i, c := range h.repair.packs {
+		bytes += c.offer.Size
+		if bytes >= mostPackBytes {
+			return h.repair.packs[:i+1], true
 		}
-		h.fetchPiece(h.repair.packs[i])
+	}
+	return h.repair.packs, false
+}
+
+// nextPack returns the first pack of which a piece may be asked for, or nil.
+func (h *History) nextPack() *packCopy {
+	packs, _ := h.packsInMemory()
+	for _, c := range packs {
+		if len(c.unasked) > 0 && h.windowTo(c.offer.Node).hasRoom() {
+			return c
+		}
+	}
+	return nil
+}
+
+// takePiece takes up to so many bytes from what has yet to be asked for.
+func (c *packCopy) takePiece(bytes int) peer.PackPiece {
+	piece := c.unasked[0]
+	c.unasked = c.unasked[1:]
+	c.putBack(piece, bytes)
+	piece.Size = min(piece.Size, bytes)
+	return piece
+}
+
+// putBack has all but the first bytes of a piece asked for next.
+func (c *packCopy) putBack(piece peer.PackPiece, bytes int) {
+	if bytes < piece.Size {
+		c.unasked = slices.Insert(c.unasked, 0, peer.PackPiece{Pack: piece.Pack, At: piece.At + bytes, Size: piece.Size - bytes})
 	}
 }
 
-func (h *History) fetchPiece(c *packCopy) {
-	rate := h.repairRate(math.MaxInt)
-	pageBytes := h.Bulk.PageBytes(PageBytes)
-	share := int(float64(min(rate, h.Bulk.Rate())) * timing.BackgroundSpan.Seconds() / packsAtOnce)
-	piece := peer.PackPiece{Pack: c.offer.ID, At: c.got, Size: min(max(share, pageBytes/packsAtOnce), maxPieceBytes, c.offer.Size-c.got)}
-	c.busy = true
-	h.repair.readyAt += time.Duration(piece.Size) * time.Second / time.Duration(rate)
-	h.Bulk.Ask(flow.Flow{Kind: flow.Repair}, piece.Size, func(g flow.Grant) { h.askForPiece(c, piece, rate, g) })
-}
-
-func (h *History) askForPiece(c *packCopy, piece peer.PackPiece, rate int, g flow.Grant) {
+func (h *History) fetchPiece(c *packCopy, grant flow.Grant) {
+	rate := h.packRate()
+	piece := c.takePiece(min(grant.Bytes, max(int(float64(rate)*timing.RepairBurst.Seconds()), leastPieceBytes)))
+	h.pay(piece.Size, rate)
+	answered := h.windowTo(c.offer.Node).send(h.Now)
 	h.askNext(&peerFetch{
 		request: peer.Fetch{Query: record.Query{Shard: c.shard.ID}, Piece: &piece},
 		sources: []shardmap.NodeID{c.offer.Node},
 		done: func(answer peer.Fetched, err error) {
-			g.Done(len(answer.Piece))
-			c.pieces, c.got = append(c.pieces, answer.Piece), c.got+len(answer.Piece)
-			switch {
-			case err != nil || !c.shard.HasRoomToRepair(h.Disk.Usage()):
-				h.finishPack(c, false)
-			case c.got < c.offer.Size:
-				// A peer may give less than was asked and paid for.
-				h.repair.readyAt -= time.Duration(piece.Size-len(answer.Piece)) * time.Second / time.Duration(rate)
-				c.busy = false
-				h.ContinueRepair(h.Now())
-			default:
-				described := disk.Pack{Size: c.got, Stretches: c.offer.Stretches, Age: h.Now() - c.writtenBy}
-				h.Disk.AddPack(c.shard.ID, described, c.pieces, func(added bool) { h.finishPack(c, added) })
+			answered()
+			grant.DoneWithoutReading(len(answer.Piece))
+			h.pay(len(answer.Piece)-piece.Size, rate) // A peer may give less than was asked and paid for.
+			if !c.failed {
+				h.onPiece(c, piece, answer.Piece, err)
 			}
+			h.ContinueRepair(h.Now())
 		},
+	})
+}
+
+func (h *History) onPiece(c *packCopy, asked peer.PackPiece, piece []byte, err error) {
+	switch {
+	case errors.Is(err, ErrUnavailable) && c.lost < mostLostPieces && h.detector.View().Reachable(c.offer.Node):
+		c.lost++
+		c.putBack(asked, 0)
+		return
+	case len(piece) == 0 || len(piece) > asked.Size || !c.shard.HasRoomToRepair(h.Disk.Usage()):
+		h.finishPack(c, false)
+		return
+	}
+	c.pieces[asked.At] = piece
+	c.got += len(piece)
+	c.putBack(asked, len(piece))
+	if c.got == c.offer.Size {
+		h.addPack(c)
+	}
+}
+
+func (h *History) addPack(c *packCopy) {
+	inOrder := make([][]byte, 0, len(c.pieces))
+	for at := 0; at < c.got; at += len(c.pieces[at]) {
+		inOrder = append(inOrder, c.pieces[at])
+	}
+	described := disk.Pack{Size: c.got, Stretches: c.offer.Stretches, Age: h.Now() - c.writtenBy}
+	h.repair.writing++
+	h.Disk.AddPack(c.shard.ID, described, inOrder, func(added bool) {
+		h.repair.writing--
+		h.finishPack(c, added)
 	})
 }
 
@@ -140,12 +189,18 @@ func (h *History) askForPiece(c *packCopy, piece peer.PackPiece, rate int, g flo
 func (h *History) finishPack(c *packCopy, added bool) {
 	r := c.shardRepair
 	h.repair.packs = slices.DeleteFunc(h.repair.packs, func(other *packCopy) bool { return other == c })
+	c.failed = !added
 	if added {
 		h.Count(coverage.PackCopied)
-		r.source = c.offer.Node
+		r.source, r.datedAt = c.offer.Node, c.offer.Stretches[0].Range.From
 		r.fill(c.offer.Stretches)
+		var records uint64
+		for _, s := range c.offer.Stretches {
+			records += uint64(s.Range.To - s.Range.From)
+		}
+		h.repair.meter.add(c.got, records)
 	} else {
-		end := r.gaps[len(r.gaps)-1].To
+		end := r.lastGap().To
 		r.byPages = record.Ranges{{From: end - 1, To: end}}
 		for _, s := range c.offer.Stretches {
 			r.byPages = r.byPages.Add(s.Range)

@@ -202,8 +202,7 @@ func (r *refillStep) read() {
 }
 
 func (r *refillStep) pay(page record.Page) {
-	h := r.all
-	h.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(h.repairRate(defaultPageRate))
+	r.all.pay(page.Bytes, r.all.pageRate())
 }
 
 // isStray reports whether a record is removed, though the disk has not been told to remove it. A hole has no name to go by.

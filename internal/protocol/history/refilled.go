@@ -30,8 +30,8 @@ type savedPasses struct {
 type passBook struct {
 	ended         map[record.ShardID]endedPass
 	dirty, saving bool
-	// then is repair's next step, which waits until the disk is in step.
-	then func()
+	// then has repair's next steps, which wait until the disk is in step.
+	then []func()
 }
 
 func (h *History) loadPasses() {
@@ -51,10 +51,11 @@ func (h *History) savePasses() {
 			b.saving = false
 			h.savePasses()
 		})
-	case b.then != nil:
-		then := b.then
-		b.then = nil
+	case len(b.then) > 0:
+		then := b.then[0]
+		b.then = b.then[1:]
 		then()
+		h.savePasses()
 	}
 }
 
@@ -66,7 +67,7 @@ func (s *Shard) noteEndedPass() {
 	}
 }
 
-// beforeCopying calls store once the disk may be given a peer's records from an offset on. Repair has one such call under way at most.
+// beforeCopying calls store once the disk may be given a peer's records from an offset on.
 func (s *Shard) beforeCopying(from record.Offset, mayHaveStrays bool, store func()) {
 	if _, end := s.lastSetback(); !mayHaveStrays || from >= end {
 		store()
@@ -79,6 +80,6 @@ func (s *Shard) beforeCopying(from record.Offset, mayHaveStrays bool, store func
 		delete(b.ended, s.ID)
 		b.dirty = true
 	}
-	b.then = store
+	b.then = append(b.then, store)
 	s.all.savePasses()
 }

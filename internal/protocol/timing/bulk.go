@@ -18,8 +18,6 @@ const (
 	// BackgroundDelay. A page then has BulkSpan of their rate.
 	LeastBulkDelay = 300 * time.Microsecond
 	BulkSpan       = 2 * time.Millisecond
-	// Repair asks for BackgroundSpan of the rate at a time.
-	BackgroundSpan = 10 * time.Millisecond
 	// The rate grows e-fold in BulkGrows until the links are a limit, and shrinks as much in BulkShrinks while a queue
 	// stands. Otherwise it takes BulkDrift, if the delay is off by as much as the flows may add.
 	// It grows that much faster again for each BulkSearch that it has been too low.

@@ -353,6 +353,12 @@ const (
 	// RepairBurst is how much unused time repair may make up. Without it, the
 	// coarseness of ticks would keep repair below its rate.
 	RepairBurst = 20 * time.Millisecond
+	// RepairSpan is how much of their rate its pages may have in flight.
+	RepairSpan = 50 * time.Millisecond
+	// RepairQueue is how long its answers may queue at one peer, beyond twice the quickest answer's time.
+	RepairQueue = 40 * time.Millisecond
+	// RepairMemory is the time over which the status measures it.
+	RepairMemory = 5 * time.Second
 )
 
 // Retention. See shardmap/retention.go.

@@ -177,6 +177,11 @@ func (s scrape) shards(status *api.NodeStatus) {
 	s.gauge("epochs", "The sum of all shards' epochs. It rises by one with each change of epoch in the cluster, and jumps when all nodes restart.", epochs)
 	s.gauge("repair_backlog", "Records that this node has yet to copy.", float64(status.RepairBacklog))
 	s.gauge("repair_shards", "Shards of which this node lacks records or a checkpoint.", float64(status.RepairShards))
+	s.gauge("repair_bytes_per_second", "How fast repair has lately copied to this node, while it has a backlog.", float64(status.RepairBytesPerSecond))
+	s.gauge("repair_left_seconds", "How long the backlog takes at that rate, or 0 if there is none or the rate is unknown.", float64(status.RepairLeftMs)/1000)
+	for _, limit := range api.RepairLimits {
+		series{s, "limit", limit}.gauge("repair_limited", "1 for what repair has lately waited for most.", oneIf(status.RepairLimitedBy == limit))
+	}
 	s.gauge("losses", "Ranges of records of which this node has found no copy anywhere.", float64(len(status.Losses)))
 }
 

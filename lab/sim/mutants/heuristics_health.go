@@ -226,7 +226,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"busy-repair", "repair takes the CPU that appends need",
 		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
-			{"protocol/history/repair.go", "busySlowdown = 8", "busySlowdown = 1"},
+			{"protocol/history/repairpace.go", "8 << 20, 8", "8 << 20, 1"},
 		}},
 	{"need-ends-probation", "a node serves out its probation while another is dead",
 		story("TestAProbationEndsWhenAnotherNodeFails"), []Edit{

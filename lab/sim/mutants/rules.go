@@ -346,7 +346,7 @@ var All = append([]Mutant{
 		{"protocol/record/removal.go", "return max(m.Floors.Of(stream), m", "_, highest := m.Floors.Under(\"\"); return max(highest, m"},
 	}},
 	{"11u", "repair copies no stubs", []Edit{
-		{"protocol/history/repair.go", "closedGaps(record.Range{From: s.Info().OnDisksFrom(),", "closedGaps(record.Range{From: max(s.Horizon(), s.Info().OnDisksFrom()),"},
+		{"protocol/history/gaps.go", "closedGaps(record.Range{From: s.Info().OnDisksFrom(),", "closedGaps(record.Range{From: max(s.Horizon(), s.Info().OnDisksFrom()),"},
 	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
 		{"protocol/shard/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},
