@@ -47,6 +47,7 @@ var (
 	ProblemShortOfReplicas     = problemKind("short_of_replicas", Warning, "TidelineShortOfReplicas")
 	ProblemShortOfZones        = problemKind("short_of_zones", Warning, "TidelineShortOfZones")
 	ProblemShortOfHomes        = problemKind("short_of_homes", Warning, "TidelineProblem")
+	ProblemMemberChange        = problemKind("member_change", Warning, "TidelineProblem")
 	ProblemRepairing           = problemKind("repairing", Warning, "TidelineRepairStuck")
 	ProblemMapBehind           = problemKind("map_behind", Warning, "TidelineMapBehind")
 	ProblemDiskLow             = problemKind("disk_low", Warning, "TidelineProblem")

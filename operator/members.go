@@ -20,6 +20,13 @@ func (op *Operator) Drain(ctx context.Context, addr string) error {
 	})
 }
 
+// Undrain calls off a drain, finished or not. Shards then move back to the node by themselves. It needs cluster version 4.
+func (op *Operator) Undrain(ctx context.Context, addr string) error {
+	return op.propose(ctx, addr, &api.Admin{Undrain: addr}, func(m *api.MemberStatus) bool {
+		return m != nil && m.State != "draining"
+	})
+}
+
 // Remove declares a node gone for good, with its disk. It fails with ErrConflict while the node
 // runs, may hold the last copy of some records, or may be taken for a voter by an absent member.
 func (op *Operator) Remove(ctx context.Context, addr string) error {

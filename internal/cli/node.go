@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/operator"
@@ -25,12 +26,12 @@ const forcedWarning = `Until then, start no node at %s, or they may take it for 
 
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "node (drain | remove | balance)",
+		Use:   "node (drain | undrain | remove | balance)",
 		Short: "Take a node out of the cluster, or even out the disks",
 		Long: `Take a node out of the cluster. To retire a working one: drain it, stop it, and
 remove it. A restart needs neither, and to add a node, just start it with --join.`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return usagef("say drain, remove or balance") },
+		RunE: func(*cobra.Command, []string) error { return usagef("say drain, undrain, remove or balance") },
 	}
 	new(clientFlags).add(cmd)
 	cmd.AddCommand(
@@ -40,10 +41,20 @@ remove it. A restart needs neither, and to add a node, just start it with --join
 			Long: `Move a node's shards and its vote to the others, and wait until they have copied
 all that it held. That takes as long as it takes, unless --timeout is given.
 Interrupting the command ends only the wait: run it again to see the progress.
-If fewer than three other nodes are left meanwhile, the drain is called off.`,
+"tideline node undrain" calls the drain off, as does having fewer than three other
+nodes left meanwhile.`,
 			Example: "  tideline node drain 10.0.0.4:7400",
 			Args:    arguments(1, 1),
 		}, drainNode),
+		clientCommand(&cobra.Command{
+			Use:   "undrain HOST:PORT",
+			Short: "Call off a drain",
+			Long: `Take a node back into service, whether its drain has finished or not. Shards then
+move to it by themselves, and "tideline status" shows what it has left to copy.
+A node that has been removed can come back only with an empty data directory.`,
+			Example: "  tideline node undrain 10.0.0.4:7400",
+			Args:    arguments(1, 1),
+		}, undrainNode),
 		newRemoveCommand(),
 		newBalanceCommand(),
 	)
@@ -109,7 +120,7 @@ func drainNode(ctx context.Context, in invocation) error {
 		remaining := "no node answers"
 		if status, err := in.client.Status(ctx); err == nil {
 			if overview.DrainCalledOff(status, addr) {
-				return fmt.Errorf("the drain of %s was called off, since too few other nodes are left: start or add one, and run this again", addr)
+				return fmt.Errorf("the drain of %s was called off, by `tideline node undrain` or because too few other nodes are left: in that case start or add one, and run this again", addr)
 			}
 			remaining = overview.DrainRemaining(status, addr)
 		}
@@ -129,6 +140,22 @@ func drainNode(ctx context.Context, in invocation) error {
 			return fmt.Errorf("stopped waiting, but the drain goes on (%s): run this again to follow it", shown)
 		}
 	}
+}
+
+func undrainNode(ctx context.Context, in invocation) error {
+	addr := in.args[0]
+	status, err := statusWithMember(ctx, in, addr)
+	if err != nil {
+		return err
+	}
+	// A node of an older release would take the request for another.
+	if version := overview.Newest(status).ClusterVersion; api.ClusterVersion(version) < api.ClusterVersion4 {
+		return fmt.Errorf("nothing was changed: this needs cluster version 4, and the cluster is at %d: upgrade every node, and run `tideline upgrade finish`", version)
+	}
+	if err := operator.New(in.client).Undrain(ctx, addr); err != nil {
+		return err
+	}
+	return in.out.result(nodeLine{"undrained", addr, ""}, "%s is in service, and shards move to it by themselves.", addr)
 }
 
 func removeNode(ctx context.Context, in invocation, force bool) error {

@@ -54,6 +54,8 @@ func (a *Admin) Handle(s *session.Session, r *api.Request) {
 		a.changePin(s, r, shardmap.PinChange{ID: m.Hold, Release: m.ReleaseHold})
 	case m.Drain != "":
 		a.changeMember(s, r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes that are not away would be left: add or start one first", shardmap.Copies))
+	case m.Undrain != "":
+		a.changeMember(s, r, m.Undrain, shardmap.Undrain, "a drain can be called off only at cluster version 4: upgrade every node, and run `tideline upgrade finish`")
 	default:
 		a.changeMember(s, r, m.Remove, shardmap.Remove, "the epoch store would be left on one disk: add a node first")
 	}
@@ -106,6 +108,8 @@ func (a *Admin) changeMember(s *session.Session, r *api.Request, addr string, op
 	switch {
 	case !ok:
 		s.Fail(r, api.Code_INVALID, fmt.Sprintf("no member has the address %q: `tideline status` lists them", addr))
+	case op == shardmap.Undrain && member.State != shardmap.Draining:
+		s.Send(&api.Response{Id: r.Id})
 	case !m.Allows(change) && !(op == shardmap.Drain && member.State == shardmap.Draining):
 		s.Fail(r, api.Code_INVALID, whyNot)
 	case op == shardmap.Remove && member.Voter && !a.store.CanSpare(member.ID):

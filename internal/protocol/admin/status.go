@@ -85,6 +85,7 @@ func (a *Admin) Status() *api.NodeStatus {
 	if status.DiskDamaged && len(status.Problems) == 0 {
 		status.Report(api.ProblemDiskDamaged.New("the disk has lost data, and the other nodes have yet to make up for all of it"))
 	}
+	status.Report(api.ProblemMemberChange.Each(a.store.UnfinishedChanges()...)...)
 	status.MapVersion, status.Leader = m.Version, m.Addr(a.store.Leader())
 	a.log.History.DescribeRepair(status)
 	if m.IsBeingRestored() {

@@ -88,6 +88,9 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 
 func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	s.noteFence(from, ask)
+	if ask.First {
+		s.noteRemovedCaller(from)
+	}
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),

@@ -28,6 +28,8 @@ const (
 	NoteSaved
 	// Readdress moves a member to an address that is free.
 	Readdress
+	// Undrain calls off a drain. It needs api.ClusterVersion4.
+	Undrain
 )
 
 // A MemberChange changes one member. Addr is for Join and Readdress, and Zone for Join and Rezone.
@@ -63,6 +65,8 @@ func (m *Map) Allows(c MemberChange) bool {
 		return member.Voter && voters > Voters
 	case Drain:
 		return known && member.State != Draining && m.activeBesides(c.ID) >= Copies
+	case Undrain:
+		return known && member.State == Draining && m.ClusterVersion() >= api.ClusterVersion4
 	case MarkAway:
 		return known && member.State == Active
 	case MarkBack:
@@ -128,6 +132,8 @@ func (m *Map) changeMember(c MemberChange) {
 		return
 	case Drain:
 		m.Members[i].State = Draining
+	case Undrain:
+		m.Members[i].State = Active
 	case MarkAway:
 		m.Members[i].State = Away
 		if !m.cancelDrains() {

@@ -403,6 +403,12 @@ const (
 	ExcessLogGap = time.Minute
 	// ReportWaitAfter is how long a shard is down for want of a replica's reply before the status says so.
 	ReportWaitAfter = time.Second
+	// LongDrain is how long a node may run on after its drain began before the status asks what is to become of it.
+	LongDrain = time.Hour
+	// The status names a removed node for RemovedCallMemory after it has started. After a second
+	// start it does for RemovedLoopMemory, which outlasts Kubernetes's longest wait between two.
+	RemovedCallMemory = time.Minute
+	RemovedLoopMemory = 6 * time.Minute
 	// LossMemory is how long a loss stays in the status without being seen again.
 	LossMemory = 5 * time.Second
 )

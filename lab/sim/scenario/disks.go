@@ -146,6 +146,11 @@ func (s *story) changeMembers() {
 			s.AddNode()
 		}
 	case !s.Map().Has(n.ID()) || len(s.Map().Members) <= shardmap.Copies:
+	case s.Map().Allows(shardmap.MemberChange{Op: shardmap.Undrain, ID: n.ID()}) && s.Chance(0.5):
+		s.insist(&api.Admin{Undrain: n.Addr}, func() bool {
+			member, _ := s.Map().MemberAt(n.Addr)
+			return member.State != shardmap.Draining
+		})
 	case s.Chance(0.5) && s.Map().Allows(shardmap.MemberChange{Op: shardmap.Drain, ID: n.ID()}):
 		s.insist(&api.Admin{Drain: n.Addr}, func() bool {
 			member, ok := s.Map().MemberAt(n.Addr)
