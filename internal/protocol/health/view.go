@@ -175,11 +175,16 @@ func (v *View) canDoWithout(idle int, already bool) bool {
 	return !v.Any(func(m *Member) bool { return worksWell(m) && (m.isBusy() || m.Use > limit) })
 }
 
-// Busy reports whether this node has no CPU or link to spare, or most of those that work well have
-// none. Shards are inherited unevenly, so one node can be swamped while the rest have room.
+// Busy reports whether this node has no CPU to spare or rations appends, or most of those that work well do.
+// Shards are inherited unevenly, so one node can be swamped while the rest have room.
 func (v *View) Busy() bool {
-	return v.selfOrMost((*Member).isBusy)
+	return v.selfOrMost(func(m *Member) bool { return m.Said.Busy || m.Said.Rationing })
 }
+
+// OutOfCPU is Busy without the nodes that are only late. On a shared machine work often waits for a turn though turns leave half of the time free.
+func (v *View) OutOfCPU() bool { return v.selfOrMost((*Member).isOutOfCPU) }
+
+func (m *Member) isOutOfCPU() bool { return m.Use > fullUse || m.Said.Overloaded || m.Said.Rationing }
 
 func (v *View) selfOrMost(match func(*Member) bool) bool {
 	return match(v.Member(v.Self)) || v.Majority(worksWell, match)
@@ -187,15 +192,12 @@ func (v *View) selfOrMost(match func(*Member) bool) bool {
 
 func (m *Member) isBusy() bool { return m.Said.Busy || m.Said.Congested || m.Said.Rationing }
 
-// Saturated is Busy without the nodes that are only late. On a shared machine work often waits for a turn though turns leave half of the time free.
+// Saturated is OutOfCPU with the nodes whose links seem full, as jitter can make them.
 func (v *View) Saturated() bool {
-	saturated := func(m *Member) bool {
-		return m.Use > fullUse || m.Said.Overloaded || m.Said.Congested || m.Said.Rationing
-	}
-	return v.selfOrMost(saturated)
+	return v.selfOrMost(func(m *Member) bool { return m.isOutOfCPU() || m.Said.Congested })
 }
 
-// NeedsHelp is Busy for deciding whether shards must hurry back to a node, before clients have reconnected to it. That
+// NeedsHelp is Busy or Saturated, for deciding whether shards must hurry back to a node, before clients have reconnected to it. That
 // makes appends wait for hundreds of milliseconds, so waits for a turn count only if turns take most of the time.
 func (v *View) NeedsHelp() bool {
 	const mostUse = 0.7

@@ -74,6 +74,28 @@ func (s *Shard) offerFor(m peer.Fetch) (offer *peer.PackOffer, age time.Duration
 	return &peer.PackOffer{Node: s.all.ID(), ID: p.ID, Size: p.Size, Stretches: p.Stretches}, p.Age
 }
 
+// endAbovePacks takes from a page for repair the records of any pack that can be offered next. If
+// the peer had one of them, that pack would have to go by pages, and its last page would spoil the next.
+func (s *Shard) endAbovePacks(m peer.Fetch, page record.Page) record.Page {
+	q := m.Query
+	for len(m.Lacks) > 0 && q.Backward && page.Next != q.Start() {
+		p, ok := s.all.Disk.PackWith(s.ID, q.Epoch, page.Next)
+		if !ok || !isWithin(p.Stretches, m.Lacks) {
+			break
+		}
+		end := p.Stretches[len(p.Stretches)-1].Range.To
+		if end <= page.Next || end >= q.Start() {
+			break
+		}
+		page.Next = end
+		for n := len(page.Entries); n > 0 && page.Entries[n-1].Offset < end; n-- {
+			page.Bytes -= len(page.Entries[n-1].Record)
+			page.Entries = page.Entries[:n-1]
+		}
+	}
+	return page
+}
+
 // sendPiece answers a fetch for part of a pack.
 func (s *Shard) sendPiece(from peer.Sender, m peer.Fetch) {
 	s.all.Disk.ReadPack(s.ID, m.Piece.Pack, m.Piece.At, min(m.Piece.Size, maxPieceBytes), func(piece []byte) {
@@ -192,7 +214,7 @@ func (h *History) finishPack(c *packCopy, added bool) {
 	c.failed = !added
 	if added {
 		h.Count(coverage.PackCopied)
-		r.source, r.datedAt = c.offer.Node, c.offer.Stretches[0].Range.From
+		r.source = c.offer.Node
 		r.fill(c.offer.Stretches)
 		var records uint64
 		for _, s := range c.offer.Stretches {

@@ -96,7 +96,7 @@ func (h *History) fetchPage(grant flow.Grant) {
 	switch {
 	case next == nil:
 		grant.DoneWithoutReading(0)
-	case next.datedAt != next.lastGap().To:
+	case !next.isDated():
 		h.dateGap(next, grant)
 	default:
 		h.repairPage(next, grant)
@@ -122,6 +122,10 @@ func (r *shardRepair) ask(q record.Query, grant flow.Grant, done func(peer.Fetch
 func (h *History) dateGap(r *shardRepair, grant flow.Grant) {
 	q := r.lastOfGap(1, grant.Bytes)
 	r.ask(q, grant, func(answer peer.Fetched, _ error) {
+		if answer.Offer != nil && r.source != 0 { // The pack before has dated it well enough.
+			r.shard.beforeCopying(r.gaps[0].From, answer.MayHaveStrays, func() { h.copyPack(r, *answer.Offer, answer.Age) })
+			return
+		}
 		// A failure tells no age, and is left for repairPage to meet.
 		r.writtenBy, r.datedAt = min(r.writtenBy, h.Now()-answer.Age), q.Range.To
 		h.repair.pages--
@@ -138,7 +142,7 @@ func (h *History) repairPage(r *shardRepair, grant flow.Grant) {
 	s, g, q := r.shard, r.lastGap(), r.lastOfGap(h.PageRecords, grant.Bytes)
 	// A rate in bytes says little about what small records cost. So with no CPU to spare, pages are
 	// short, and each is followed by a rest that grows with how long it waited for its turns.
-	saturated, askedAt := h.detector.View().Saturated(), h.Now()
+	saturated, askedAt := h.detector.View().OutOfCPU(), h.Now()
 	if saturated {
 		q.MaxRecords = min(q.MaxRecords, saturatedPageRecords)
 	}

@@ -65,24 +65,32 @@ func (h *History) mayTakePage() bool {
 	if len(r.plan) == 0 || r.nextShard != 0 {
 		return false
 	}
-	pages := h.pagesAtOnce()
+	next, pages := r.plan[0], h.pagesAtOnce()
+	if next.isDated() {
+		pages = min(pages, h.pagesAtRate())
+	}
 	_, full := h.packsInMemory()
-	return r.pages < pages && len(r.packs) < pages*mostPacks/mostPages && !full && h.windowTo(r.plan[0].nextSource()).hasRoom()
+	return r.pages < pages && len(r.packs) < h.pagesAtOnce()*mostPacks/mostPages && !full && h.windowTo(next.nextSource()).hasRoom()
 }
 
-// pagesAtOnce is low where many would do harm: they are paid for only when they
-// arrive, take room that was free when they were asked for, and reach the disk out of order.
+// pagesAtOnce is low on a small or full disk: pages take room that was free when they were asked for, and arrive out of order.
 func (h *History) pagesAtOnce() int {
 	const limitPerPage = 256 * PageBytes
-	usage := h.Disk.Usage()
-	if usage.Tight || usage.NearLimit || h.detector.View().Saturated() {
+	switch usage := h.Disk.Usage(); {
+	case usage.Tight || usage.NearLimit:
+		return 1
+	case usage.Limit != 0:
+		return int(min(max(usage.Limit/limitPerPage, 1), mostPages))
+	}
+	return mostPages
+}
+
+// pagesAtRate bounds those that are sure to bring records. They are paid for only when they arrive.
+func (h *History) pagesAtRate() int {
+	if h.detector.View().OutOfCPU() {
 		return 1
 	}
-	pages := min(int(float64(h.pageRate())*timing.RepairSpan.Seconds())/PageBytes, mostPages)
-	if usage.Limit != 0 {
-		pages = int(min(uint64(pages), usage.Limit/limitPerPage))
-	}
-	return max(pages, 1)
+	return max(int(float64(h.pageRate())*timing.RepairSpan.Seconds())/PageBytes, 1)
 }
 
 // pageRate returns the bytes a second that may go by pages. On a busy cluster they would take the CPU that appends

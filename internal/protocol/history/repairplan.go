@@ -152,6 +152,9 @@ func (r *shardRepair) judgeProtection() {
 
 func (r *shardRepair) lastGap() gap { return r.gaps[len(r.gaps)-1] }
 
+// isDated reports whether the shard's next step is a page, and no question for its age.
+func (r *shardRepair) isDated() bool { return r.datedAt == r.lastGap().To }
+
 // nextSource returns the peer that is asked first for the last gap, or 0.
 func (r *shardRepair) nextSource() shardmap.NodeID {
 	sources := r.shard.sources(r.source, r.lastGap().epoch)

@@ -354,7 +354,7 @@ const (
 	// coarseness of ticks would keep repair below its rate.
 	RepairBurst = 20 * time.Millisecond
 	// RepairSpan is how much of their rate its pages may have in flight.
-	RepairSpan = 50 * time.Millisecond
+	RepairSpan = 125 * time.Millisecond
 	// RepairQueue is how long its answers may queue at one peer, beyond twice the quickest answer's time.
 	RepairQueue = 40 * time.Millisecond
 	// RepairMemory is the time over which the status measures it.
