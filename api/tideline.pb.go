@@ -4141,10 +4141,17 @@ type NodeSummary struct {
 	// Repair is done when both are 0.
 	RepairBacklog uint64 `protobuf:"varint,9,opt,name=repair_backlog,json=repairBacklog,proto3" json:"repair_backlog,omitempty"`
 	RepairShards  uint32 `protobuf:"varint,20,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
-	DiskBytes     uint64 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
-	Subscriptions uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
-	Sessions      uint64 `protobuf:"varint,13,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	// While it has records to copy: how fast it has lately done so, and how long the rest takes at
+	// that rate. Both are 0 while it copies nothing.
+	RepairBytesPerSecond uint64 `protobuf:"varint,300,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	RepairLeftMs         uint64 `protobuf:"varint,302,opt,name=repair_left_ms,json=repairLeftMs,proto3" json:"repair_left_ms,omitempty"`
+	// What it has waited for most: "peers" (their disks and links), "disk" (its own), "appends"
+	// (it gives way to them), "repair_rate" (that flag) or "room". Others may be added.
+	RepairLimitedBy string `protobuf:"bytes,301,opt,name=repair_limited_by,json=repairLimitedBy,proto3" json:"repair_limited_by,omitempty"`
+	DiskBytes       uint64 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Leases          uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
+	Subscriptions   uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	Sessions        uint64 `protobuf:"varint,13,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Totals since the node started: "events", "renewals", "expiries", "marks", "revivals",
 	// "lookups" and "scans". Other names may come and go.
 	Counters map[string]uint64 `protobuf:"bytes,14,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -4276,6 +4283,27 @@ func (x *NodeSummary) GetRepairShards() uint32 {
 		return x.RepairShards
 	}
 	return 0
+}
+
+func (x *NodeSummary) GetRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetRepairLeftMs() uint64 {
+	if x != nil {
+		return x.RepairLeftMs
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetRepairLimitedBy() string {
+	if x != nil {
+		return x.RepairLimitedBy
+	}
+	return ""
 }
 
 func (x *NodeSummary) GetDiskBytes() uint64 {
@@ -7919,7 +7947,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xaf\a\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbb\b\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -7930,7 +7958,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x14\n" +
 	"\x05homes\x18\b \x01(\rR\x05homes\x12%\n" +
 	"\x0erepair_backlog\x18\t \x01(\x04R\rrepairBacklog\x12#\n" +
-	"\rrepair_shards\x18\x14 \x01(\rR\frepairShards\x12\x1d\n" +
+	"\rrepair_shards\x18\x14 \x01(\rR\frepairShards\x126\n" +
+	"\x17repair_bytes_per_second\x18\xac\x02 \x01(\x04R\x14repairBytesPerSecond\x12%\n" +
+	"\x0erepair_left_ms\x18\xae\x02 \x01(\x04R\frepairLeftMs\x12+\n" +
+	"\x11repair_limited_by\x18\xad\x02 \x01(\tR\x0frepairLimitedBy\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\n" +
 	" \x01(\x04R\tdiskBytes\x12\x16\n" +

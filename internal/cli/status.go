@@ -114,6 +114,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		nodes[i] = map[string]any{
 			"address": n.Address, "zone": n.Zone, "state": n.State, "up": n.Up, "voter": n.Voter, "newest_cluster_version": n.NewestClusterVersion,
 			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog, "repair_shards": n.RepairShards,
+			"repair_bytes_per_second": n.RepairBytesPerSecond, "repair_limited_by": n.RepairLimitedBy, "repair_left_ms": n.RepairLeftMs,
 			"disk_bytes": n.DiskBytes, "leases": n.Leases, "unheard_leases": n.UnheardLeases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
 			"oldest_check_ms": n.OldestCheckMs, "scrub_period_ms": n.ScrubPeriodMs,

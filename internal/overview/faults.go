@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -70,9 +71,29 @@ func faultProblem(n *api.NodeSummary) string {
 func repairProblem(n *api.NodeSummary) string {
 	left := fmt.Sprintf("%d shards", n.RepairShards)
 	if n.RepairBacklog > 0 {
-		left += fmt.Sprintf(", with %d records left to copy", n.RepairBacklog)
+		left += fmt.Sprintf(", with %d records left to copy", n.RepairBacklog) + repairProgress(n)
 	}
 	return fmt.Sprintf("%s is catching up on %s: don't wipe or remove another node until it is done", n.Address, left)
+}
+
+var repairLimits = map[string]string{
+	api.RepairLimitPeers:   "limited by its peers or the links to them",
+	api.RepairLimitDisk:    "limited by its disk",
+	api.RepairLimitAppends: "giving way to appends",
+	api.RepairLimitRate:    "limited by --repair-rate",
+	api.RepairLimitRoom:    "waiting for room",
+}
+
+// repairProgress says in brackets how fast a node copies, and why no faster. It is empty for a node of release 0.4.0.
+func repairProgress(n *api.NodeSummary) string {
+	limit := cmp.Or(repairLimits[n.RepairLimitedBy], n.RepairLimitedBy)
+	switch {
+	case limit == "":
+		return ""
+	case n.RepairLeftMs == 0:
+		return fmt.Sprintf(" (%s)", limit)
+	}
+	return fmt.Sprintf(" (%.2f MiB/s, %s, about %v left)", float64(n.RepairBytesPerSecond)/(1<<20), limit, wholeSeconds(n.RepairLeftMs))
 }
 
 // overloadProblems takes the word of two nodes, because one whose own network

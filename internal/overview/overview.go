@@ -89,6 +89,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		}
 		n.Up, n.DiskBytes = true, answer.DiskBytes
 		n.RepairBacklog, n.RepairShards = answer.RepairBacklog, answer.RepairShards
+		n.RepairBytesPerSecond, n.RepairLimitedBy, n.RepairLeftMs = answer.RepairBytesPerSecond, answer.RepairLimitedBy, answer.RepairLeftMs
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
 		n.Archive = answer.Archive
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions

@@ -185,6 +185,22 @@ var protocolHeuristics = []Heuristic{
 		story("TestAWatcherThatIsAThirdOfASecondBehindIsServedFromMemory"), []Edit{
 			{"protocol/shardlog/window.go", "int(timing.KeepInMemory / timing.Sweep)", "int(timing.Sweep / timing.Sweep)"},
 		}},
+	{"repair-window", "repair has two fetches in flight to each peer, however long the way",
+		story("TestRepairOverALongWayHasManyPacksInFlight"), []Edit{
+			{"protocol/history/repairpace.go", "min(w.size+1, widestWindow)", "firstWindow"},
+		}},
+	{"page-ends-above-packs", "one page that reaches into a pack sends all older packs by pages",
+		story("TestAPageOfRepairEndsAboveThePacksThatCanBeCopied"), []Edit{
+			{"protocol/history/fetch.go", "page = s.endAbovePacks(m, page)", ""},
+		}},
+	{"lost-piece", "one lost answer sends a whole pack by pages",
+		story("TestRepairAsksAgainForALostPiece"), []Edit{
+			{"protocol/history/packs.go", "c.lost < mostLostPieces", "false"},
+		}},
+	{"least-protected-first", "records with one copy left wait for those with two",
+		story("TestRepairBeginsWithTheShardsThatHaveOneCopyLeft"), []Edit{
+			{"protocol/history/repairplan.go", "r.protection++", ""},
+		}},
 	{"repair-burst", "repair runs well below its rate",
 		story("TestRepairReachesItsRateThoughTicksAreCoarse"), []Edit{
 			{"protocol/history/repair.go", "now-timing.RepairBurst", "now"},

@@ -14,7 +14,9 @@ function repair(node) {
   if (!left) return [el("span", "quiet", "nothing to copy")];
   const bar = el("progress", "");
   bar.value = 1 - left / peak;
-  return [bar, `${count(left)} records to copy`];
+  const seconds = Math.ceil(Number(node.repair_left_ms ?? 0) / 1000);
+  const pace = seconds ? `, at ${bytes(Number(node.repair_bytes_per_second ?? 0))}/s for ${count(seconds)} s more` : "";
+  return [bar, `${count(left)} records to copy${pace}`];
 }
 
 function state(node) {
