@@ -59,7 +59,11 @@ func Marshal(dst []byte, m Message) []byte {
 }
 
 // Read returns the next frame's payload, in a buffer of its own.
-func Read(r io.Reader, limit int) ([]byte, error) {
+func Read(r io.Reader, limit int) ([]byte, error) { return ReadExpecting(r, limit, 0) }
+
+// ReadExpecting is Read for a sender that has sent as large a frame as expected before. So much is
+// allocated at once, since to grow the payload as it arrives takes twice the memory and a copy.
+func ReadExpecting(r io.Reader, limit, expected int) ([]byte, error) {
 	header := make([]byte, headerBytes)
 	if _, err := io.ReadFull(r, header); err != nil {
 		return nil, err
@@ -68,7 +72,7 @@ func Read(r io.Reader, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload := make([]byte, min(length, firstReadBytes))
+	payload := make([]byte, min(length, max(expected, firstReadBytes)))
 	for filled := 0; ; {
 		if _, err := io.ReadFull(r, payload[filled:]); err != nil {
 			return nil, err

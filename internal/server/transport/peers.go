@@ -211,9 +211,10 @@ func (in *inbound) readInRounds(ctx context.Context, conn *Conn) error {
 // takes long to gather and decode, and in a round it would hold up the thread's other links.
 func (in *inbound) readAlone(ctx context.Context, conn *Conn) error {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for {
-		payload, err := frame.Read(pieceReader{conn, in}, peer.MaxEnvelopeBytes)
+	for largest := 0; ; {
+		payload, err := frame.ReadExpecting(pieceReader{conn, in}, peer.MaxEnvelopeBytes, largest)
 		if err == nil {
+			largest = max(largest, len(payload))
 			err = in.Frame(payload)
 		}
 		if err != nil {
