@@ -37,6 +37,28 @@ func TestADrainThatIsCalledOffSaysSo(t *testing.T) {
 	drain.fails("called off")
 }
 
+func TestADrainedNodeThatReturnsIsReportedAndUndrained(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Nodes: 4})
+	check(t, c.WaitRepaired(deadline(t)))
+	last := c.Node(3)
+	c.run("node", "drain", last.Addr)
+	check(t, last.Stop(deadline(t)))
+	check(t, last.Start())
+	advisesUndrain := func() bool {
+		return strings.Contains(strings.Join(c.run("status")[0].Problems, " "), "tideline node undrain "+last.Addr)
+	}
+	eventually(t, "the status says what to do", advisesUndrain)
+
+	c.run("node", "undrain", last.Addr)
+	c.run("node", "undrain", last.Addr) // A script may repeat it.
+	eventually(t, "the node keeps shards again", func() bool {
+		status, _ := last.Status(deadline(t))
+		return slices.ContainsFunc(status.GetShards(), func(s *api.ShardStatus) bool { return slices.Contains(s.Homes, last.Addr) })
+	})
+	eventually(t, "the status has no more to say of it", func() bool { return !advisesUndrain() })
+}
+
 func TestStatusFailsForTheNodesOfTwoClusters(t *testing.T) {
 	t.Parallel()
 	first, second := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
