@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim/check"
 )
@@ -30,6 +31,8 @@ type link struct {
 	broken  func()
 
 	session   *node.Session // Set once the connection has reached a process.
+	caller    *relay.Caller // Set once the node has accepted the Hello.
+	relays    bool          // Whether the relay has answered.
 	exchanges map[uint64]*check.Exchange
 	up, down  pipe
 	in, out   flow // Its places on the node's link.
@@ -69,8 +72,8 @@ func (l *link) request(r *api.Request) {
 	if !r.IsFlowControl() {
 		x = c.checker.Sent(r)
 	}
-	arrive := func() {
-		l.process.request(requestCost(r), func() {
+	arrive := func(handle func(*api.Request)) func() {
+		return func() {
 			if c.tracing() && !r.Ping {
 				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
 			}
@@ -78,10 +81,17 @@ func (l *link) request(r *api.Request) {
 				l.exchanges[r.Id] = x
 				c.checker.Arrived(r)
 			}
-			l.handle(r)
-		})
+			handle(r)
+		}
 	}
-	l.requests.pass(func() { l.rationRequest(func() { l.push(&l.up, r, arrive) }) })
+	route := func() {
+		if l.caller != nil && relay.SkipsTurn(r, l.machine.Addr) {
+			l.process.relay.post(arrive(l.forward))
+		} else {
+			l.process.request(requestCost(r), arrive(l.handle))
+		}
+	}
+	l.requests.pass(func() { l.rationRequest(func() { l.push(&l.up, r, route) }) })
 }
 
 // handle gives an append to the node as a server does, in memory that the node may overwrite.
@@ -100,7 +110,9 @@ func (l *link) handle(r *api.Request) {
 			return
 		}
 	}
-	l.session.Handle(r)
+	if l.session.Handle(r); r.Hello != nil {
+		l.caller = l.session.Caller()
+	}
 }
 
 // exchangeNotices stands for the server's part, without its challenges and signatures: no client here forges or keeps a notice.
@@ -133,29 +145,38 @@ func (l *link) SendFlat(a flat.Answer, _ int) {
 }
 
 // Send implements node.Conn.
-func (l *link) Send(r *api.Response) {
+func (l *link) Send(r *api.Response) { l.sendInTurn(r, func() { l.write(r) }) }
+
+// sendInTurn calls write when r may leave.
+func (l *link) sendInTurn(r *api.Response, write func()) {
+	if cpu := l.process.cpu; cpu != nil {
+		cpu.owed += responseCost(r)
+	}
+	l.noteAnswer(r)
+	l.responses.pass(write)
+}
+
+func (l *link) noteAnswer(r *api.Response) {
 	c := l.cluster
 	if c.tracing() {
 		c.Tracef("%v answers %s: %s", l.machine, l.name, describeResponse(r))
-	}
-	if cpu := l.process.cpu; cpu != nil {
-		cpu.owed += responseCost(r)
 	}
 	if x := l.exchanges[r.Id]; x != nil {
 		p := l.process
 		c.observe(p)
 		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
 	}
+	l.snapshots += min(len(r.Snapshot), 1)
+}
+
+func (l *link) write(r *api.Response) {
 	snapshots := min(len(r.Snapshot), 1)
-	l.snapshots += snapshots
-	l.responses.pass(func() {
-		l.acknowledge()
-		l.push(&l.down, r, func() {
-			l.snapshots -= snapshots
-			if !l.closed {
-				l.receive(r)
-			}
-		})
+	l.acknowledge()
+	l.push(&l.down, r, func() {
+		l.snapshots -= snapshots
+		if !l.closed {
+			l.receive(r)
+		}
 	})
 }
 

@@ -9,6 +9,8 @@
 // group's events (dispatcher.go), gives each stream to its owner (stream.go, owner.go), and saves what has
 // been acknowledged (save.go). So a new writer finds the members already connected.
 //
+// A stream that waits at a member without a free slot is lent to one that has (balance.go, loans.go).
+//
 // A stream that is held up is only two offsets. Its events are read again from the log when it can go on (backlog.go).
 package dispatch
 
@@ -40,6 +42,8 @@ const TooManyUnknownGroups = "the node is looking for too many groups"
 type World struct {
 	Now   func() time.Duration
 	Count func(coverage.Branch)
+	// Version returns the cluster's.
+	Version func() api.ClusterVersion
 	// Bulk paces the reads of backlogs.
 	Bulk *flow.Budget
 	// Window is api.GroupWindow, except in tests.
@@ -71,6 +75,9 @@ type Groups struct {
 	begun []*group
 	fed   []*dispatcher
 	ready []*stream
+	// unbalanced may have both a waiting stream and a member with room. hurried have streams that wait for a record.
+	unbalanced []*group
+	hurried    []*dispatcher
 	// loaded counts the saved backlogs that this turn has taken up, and unloaded has the groups that wait for the next.
 	loaded   int
 	unloaded []*group
@@ -84,6 +91,7 @@ type Groups struct {
 
 	cachedBytes int
 	lastRun     uint64
+	lastTicket  uint64
 	// idleStreams and busyStreams are the sums of the groups'.
 	idleStreams int
 	busyStreams fairshare.Account
@@ -164,10 +172,19 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	if len(gs.blocked) > 0 && now >= gs.unblockAt {
 		gs.blocked, gs.unblockAt = slices.DeleteFunc(gs.blocked, (*Seat).unblock), now+timing.CongestionCheck
 	}
-	for visits := 0; visits < streamsPerTurn && len(gs.ready) > 0; visits++ {
-		shift(&gs.ready).visit()
+	for visits := 0; visits < streamsPerTurn; visits++ {
+		if len(gs.ready) > 0 {
+			shift(&gs.ready).visit()
+		} else if len(gs.unbalanced) > 0 {
+			shift(&gs.unbalanced).balance()
+		} else {
+			break
+		}
 	}
-	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded) > 0 {
+	for len(gs.hurried) > 0 {
+		shift(&gs.hurried).saveNow()
+	}
+	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded)+len(gs.unbalanced) > 0 {
 		return now + timing.CatchUpStep
 	}
 	if len(gs.blocked) > 0 {

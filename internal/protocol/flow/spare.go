@@ -56,7 +56,7 @@ func (s *spare) floor() float64 { return max(leastSpare, bulkPerSecond(s.followe
 
 // tolerated is how much the flows may add to the mean delay.
 func (s *spare) tolerated() time.Duration {
-	return min(max(s.usual/2, timing.LeastBulkDelay), timing.BackgroundDelay)
+	return min(max(s.usual*2/5, timing.LeastBulkDelay), timing.BackgroundDelay)
 }
 
 // fault is 0 when they add that much, and -1 when they add nothing.
@@ -72,7 +72,7 @@ func (s *spare) adjust(step time.Duration, load Load, binding bool) {
 	s.followed.Fade(step, timing.BulkMemory)
 	// One lost packet looks like a long queue, so only so much of a delay counts.
 	s.mean = follow(s.mean, min(load.Delay, s.usual+3*timing.BackgroundDelay), step, timing.BulkMemory)
-	s.excess = max(load.Delay-s.usual-timing.BackgroundDelay, 0)
+	s.excess = max(load.Delay-s.usual-max(s.usual, timing.BackgroundDelay), 0)
 	if s.excess > 0 {
 		s.standingFor = min(s.standingFor+step, timing.StandingQueue)
 	} else { // One short delay may only mean that the queue has held up the heartbeats too.
@@ -84,7 +84,7 @@ func (s *spare) adjust(step time.Duration, load Load, binding bool) {
 	s.rate = s.perSecond()
 	s.yieldedFor += step
 	switch {
-	case inUse && s.standingFor >= timing.StandingQueue:
+	case s.standingFor >= timing.StandingQueue && (inUse && s.cautious() || bulkPerSecond(s.sent) > 2*s.floor()):
 		if !s.cautious() {
 			s.rate = min(s.rate, bulkPerSecond(s.sent)) / 2
 		}
@@ -148,6 +148,7 @@ func (s *spare) learnUsual(step time.Duration, load Load, inUse bool) {
 	case s.futileFor >= timing.FutileYielding:
 		s.futileFor = 0
 		s.usual = min(s.mean, longest)
+		s.limit = 0 // The alarm was false.
 	case !inUse && !load.Shared || s.mean < s.usual:
 		s.usual = min(follow(s.usual, s.mean, step, timing.UsualDelayMemory), longest)
 	}

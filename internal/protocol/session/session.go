@@ -9,14 +9,13 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/exchange"
-	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 const (
 	noHello        = "the session has not begun with a Hello"
-	tooOldToTell   = "the node was frozen, and can't tell how old this write is"
 	tooManyWatches = api.TooManyWatches
 	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
@@ -44,9 +43,8 @@ type Session struct {
 	tenant       access.Tenant
 	lastProducer producerID
 	credits      credit
+	relaying     relaying
 	exchanges    exchange.Link
-	// caller is nil until a request has been forwarded.
-	caller *forward.Caller
 	// forwarded is set if the client is another node's.
 	forwarded bool
 	// waiting has the reads that wait for room in the connection, oldest first.
@@ -73,8 +71,8 @@ func (s *Session) Close() {
 	s.closed = true
 	s.exchanges.Leave()
 	s.set.rationing.gate.Withdraw(&s.credits.want)
-	if s.caller != nil {
-		s.caller.Close()
+	if s.relaying.caller != nil {
+		s.set.toRelay(s.relaying.caller.Close)
 	}
 	s.set.closing = append(s.set.closing, s)
 	s.set.marking.dropStop()
@@ -107,7 +105,11 @@ func (s *Session) Send(r *api.Response) {
 	if s.exchanges.IsSpaced() {
 		s.exchanges.Sending(r.Id, r.SizeVT())
 	}
-	if !s.closed {
+	switch conn, relayed := s.conn.(RelayedConn); {
+	case s.closed:
+	case relayed && s.isMark(r):
+		conn.SendMark(r)
+	default:
 		s.conn.Send(r)
 	}
 }
@@ -130,12 +132,15 @@ func (s *Session) Fail(r *api.Request, code api.Code, message string) {
 
 // Handle takes a request, which the node may keep.
 func (s *Session) Handle(r *api.Request) {
-	s.exchanges.Asked(r)
+	relayed := r.To != "" && r.To != s.set.host.From.Addr
+	if !relayed { // The relay holds its own answers.
+		s.exchanges.Asked(r)
+	}
 	switch {
 	case s.closed:
 	case len(r.Write.GetIdempotencyKey()) > 0 && s.set.node.MayHaveOldInput():
-		s.Fail(r, api.Code_RETRY, tooOldToTell)
-	case r.To != "" && r.To != s.set.host.From.Addr:
+		s.Fail(r, api.Code_RETRY, relay.TooOldToTell)
+	case relayed:
 		s.forward(r)
 	default:
 		s.serve(r)

@@ -13,9 +13,9 @@ import (
 const lagPerSpacingDelay = 2
 
 // TickSpacing measures the delay for the last step of time. A node that is stopping holds nothing back.
-func (set *Set) TickSpacing(step time.Duration, stopping bool) {
+func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
 	delay := max(set.detector.Queueing().Least, set.rationing.writeLag()/lagPerSpacingDelay)
-	set.spacing.Tick(min(step, timing.LongestTick), delay, set.exchanges.TakePackets())
+	set.spacing.Tick(min(step, timing.LongestTick), delay, set.exchanges.TakePackets()+relayedPackets)
 	if stopping {
 		set.spacing = exchange.Spacing{}
 	}
@@ -31,5 +31,6 @@ func (set *Set) ReleaseAnswers(now time.Duration) time.Duration { return set.exc
 func (s *Session) joinExchanges() {
 	if conn, ok := s.conn.(exchange.Conn); ok {
 		s.exchanges.Join(&s.set.exchanges, conn)
+		s.relaying.spaced = true
 	}
 }

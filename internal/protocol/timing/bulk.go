@@ -14,7 +14,7 @@ const (
 	BackgroundDelay = 8 * time.Millisecond
 	StandingQueue   = 60 * time.Millisecond
 	BulkCaution     = time.Minute
-	// Meanwhile the flows may add half to the usual delay: at least LeastBulkDelay, and at most
+	// Meanwhile the flows may add two fifths to the usual delay: at least LeastBulkDelay, and at most
 	// BackgroundDelay. A page then has BulkSpan of their rate.
 	LeastBulkDelay = 300 * time.Microsecond
 	BulkSpan       = 2 * time.Millisecond

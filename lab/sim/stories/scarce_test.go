@@ -31,12 +31,17 @@ type throng struct {
 
 func beginThrong(t *testing.T, packetRate int) *throng {
 	t.Helper()
+	return beginThrongOf(t, packetRate, (*sim.Cluster).NewClient)
+}
+
+func beginThrongOf(t *testing.T, packetRate int, newClient func(*sim.Cluster) *sim.Client) *throng {
+	t.Helper()
 	s := &throng{story: begin(t, sim.Config{Nodes: throngNodes, Shards: throngShards, PacketRate: packetRate}), rate: throngRate}
 	for shard := range record.ShardID(throngShards) {
 		s.streams = append(s.streams, s.NameIn(shard))
 	}
 	for i := range throngClients {
-		client := s.NewClient()
+		client := newClient(s.Cluster)
 		s.clients = append(s.clients, client)
 		client.Keep(client.Register(s.streams[i%throngShards], client.Unique(), 3*time.Second).Must())
 	}
