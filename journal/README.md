@@ -64,6 +64,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Links after a silent partition](links-after-a-partition.md)
 - [A lock is a queue in the registry, and a value is a saved cursor](locks-are-queues.md)
 - [Disks that fill, and runs that last](long-runs.md)
+- [Groups that run long tasks](long-tasks.md)
 - [Modelling a shard's recovery](modelling-recovery.md)
 - [Modelling the restart check](modelling-the-restart-check.md)
 - [A disk may start at a new address, and a whole cluster that does so is a new history](moving-disks.md)
@@ -93,6 +94,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
 - [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
+- [A relay outside the turn, on the forwarder's channels](relay.md)
 - [Retention, trims and deletions all leave stubs in the packs](removing-records.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [Renewals: confirmed in memory, or written to the log](renewals.md)

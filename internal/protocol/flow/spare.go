@@ -147,8 +147,10 @@ func (s *spare) learnUsual(step time.Duration, load Load, inUse bool) {
 		s.usual = min(s.usual, timing.TargetDelay/3)
 	case s.futileFor >= timing.FutileYielding:
 		s.futileFor = 0
+		if s.mean-s.usual > timing.BackgroundDelay/2 {
+			s.limit = 0 // The alarm was false.
+		}
 		s.usual = min(s.mean, longest)
-		s.limit = 0 // The alarm was false.
 	case !inUse && !load.Shared || s.mean < s.usual:
 		s.usual = min(follow(s.usual, s.mean, step, timing.UsualDelayMemory), longest)
 	}

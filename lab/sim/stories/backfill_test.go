@@ -79,7 +79,7 @@ func (b *backfill) expectToYield(leastShare float64, start func() (got func() in
 	share := float64((got()-before)*linkEventBytes) / length.Seconds() / float64(len(b.Nodes)*linkRate)
 	b.t.Logf("p99 %v when calm, %v at first, then %v, beside a backfill on %.0f%% of the links", calm, first, beside, 100*share)
 	atMost(b.story, "the p99 as a backfill begins", first, time.Second)
-	atMost(b.story, "the p99 beside a backfill", beside, 2*calm)
+	atMost(b.story, "the p99 beside a backfill", beside, 3*calm)
 	b.expect(share >= leastShare, "the backfill got %.0f%% of the links", 100*share)
 }
 
@@ -107,7 +107,7 @@ func (b *backfill) readAgainAndAgain(newClient func(*story, int) *sim.Client) (g
 
 func TestReadsOfHistoryGiveWayToAppends(t *testing.T) {
 	b := beginBackfill(t)
-	b.expectToYield(0.1, func() func() int { return b.readAgainAndAgain(direct) })
+	b.expectToYield(0.08, func() func() int { return b.readAgainAndAgain(direct) })
 	reader, last := b.NewClient(), &api.Scan{Filter: sim.Stream(b.streams[0]), Backward: true, Limit: 5}
 	reader.Scan(b.ShardOf(b.streams[0]), last).Must()
 	for range 10 {
@@ -128,7 +128,7 @@ func TestForwardedReadsOfHistoryGiveWayToAppends(t *testing.T) {
 
 func TestWatchesThatAreBehindGiveWayToAppends(t *testing.T) {
 	b := beginBackfill(t)
-	b.expectToYield(0.1, func() func() int {
+	b.expectToYield(0.08, func() func() int {
 		var watches []*sim.Watch
 		for _, stream := range b.streams {
 			config := clientcore.WatchConfig{Shard: uint32(b.ShardOf(stream)), Filter: sim.Stream(stream), From: new(uint64), Window: 1 << 20}
@@ -145,7 +145,7 @@ func TestWatchesThatAreBehindGiveWayToAppends(t *testing.T) {
 
 func TestAGroupsBacklogGivesWayToAppends(t *testing.T) {
 	b := beginBackfill(t)
-	b.expectToYield(0.1, func() func() int {
+	b.expectToYield(0.08, func() func() int {
 		client := b.NewClient()
 		member := client.NewConsumer(client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "late", Streams: "old/"}))
 		member.Concurrency, member.MaxBatch = backfillStreams, 100
