@@ -86,11 +86,11 @@ func TestJitterIsNoQueue(t *testing.T) {
 			n.load = func() Load {
 				if n.now-pingedAt >= timing.QueueSample {
 					pingedAt = n.now
-					// Each end measures a round trip, and the longer counts.
+					// Each end of two ways measures a round trip, and the longest counts.
 					roundTrip := func() time.Duration {
 						return time.Duration(random.Int64N(int64(jitter/2)) + random.Int64N(int64(jitter/2)))
 					}
-					delay = max(roundTrip(), roundTrip())
+					delay = max(roundTrip(), roundTrip(), roundTrip(), roundTrip())
 				}
 				return Load{Delay: delay}
 			}
@@ -99,7 +99,7 @@ func TestJitterIsNoQueue(t *testing.T) {
 			}
 			n.keepReading(Flow{}, 256<<10)
 			if !known {
-				n.play(10 * time.Second)
+				n.play(2 * time.Second)
 			}
 			n.play(time.Second)
 			for range 12 {

@@ -1,6 +1,8 @@
 package poller
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/prefetch"
@@ -47,6 +49,8 @@ type thread struct {
 	unfinished int
 	// turnDue is when the protocol thread must give the next turn.
 	turnDue time.Duration
+	// relayDue is when it must call Config.Relay again, or 0.
+	relayDue time.Duration
 }
 
 func newThread(p *Poller) (t *thread, err error) {
@@ -182,6 +186,7 @@ func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
 // and which of them are ready.
 func (t *thread) await(deadline time.Duration) {
 	p := t.poller
+	deadline = min(deadline, cmp.Or(t.relayDue, deadline))
 	// Unless rounds are paced, something has seldom arrived already, so the first look is left to the wait.
 	for look := p.pace.gap.Load() > 0; ; look = true {
 		mayWait := !t.bell.silence()
@@ -237,6 +242,10 @@ func (t *thread) read(limit time.Duration) (done bool) {
 	}
 	if heard && t != t.poller.protocol {
 		t.poller.Wake()
+	}
+	t.relayDue = 0
+	if relay := t.poller.config.Relay; relay != nil && slices.ContainsFunc(t.sets, (*set).isOrdinary) {
+		t.relayDue = relay() + t.poller.now()
 	}
 	return done
 }

@@ -202,7 +202,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"background-yields", "a node that returns fills its link with repair, and appends wait",
 		story("TestAFreezeOnBusyLinksIsSoonForgotten"), []Edit{
-			{"protocol/flow/spare.go", "case inUse && s.standingFor >= timing.StandingQueue:", "case false:"},
+			{"protocol/flow/spare.go", "case s.standingFor >= timing.StandingQueue &&", "case false &&"},
 		}},
 	{"bulk-holds-delay", "a backfill takes all that appends leave of a link, and their bursts queue behind it",
 		story("TestReadsOfHistoryGiveWayToAppends"), []Edit{
