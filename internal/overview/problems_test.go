@@ -140,6 +140,12 @@ func TestRepairIsCountedInShardsAndRecords(t *testing.T) {
 	s.Nodes[1].RepairShards = 128
 	s.Nodes[2].RepairShards, s.Nodes[2].RepairBacklog = 2, 50
 	expectProblems(t, s, "b is catching up on 128 shards:", "c is catching up on 2 shards, with 50 records left to copy:")
+
+	n := s.Nodes[2]
+	n.RepairLimitedBy = api.RepairLimitRoom
+	expectProblems(t, s, "128 shards:", "50 records left to copy (waiting for room):")
+	n.RepairLimitedBy, n.RepairBytesPerSecond, n.RepairLeftMs = api.RepairLimitRate, 3<<19, 89_500
+	expectProblems(t, s, "128 shards:", "50 records left to copy (1.50 MiB/s, limited by --repair-rate, about 1m30s left):")
 }
 
 func TestHealthIsTheLeadersOpinion(t *testing.T) {
