@@ -5,6 +5,7 @@ package test
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -33,7 +34,8 @@ func TestARepairInProgressBringsBackNoDeletedStream(t *testing.T) {
 	})
 
 	emptied := c.Node(2)
-	check(t, emptied.Wipe())
+	emptied.Kill()
+	check(t, os.RemoveAll(emptied.Dir))
 	check(t, emptied.Start())
 	eventually(t, "repair has begun", func() bool {
 		status, _ := emptied.Status(deadline(t))
@@ -44,7 +46,8 @@ func TestARepairInProgressBringsBackNoDeletedStream(t *testing.T) {
 	awaitOffDisks(t, c.Dir(), secret)
 
 	for _, other := range c.Nodes()[:2] { // Afterwards no disk has an event that has not been through a repair.
-		check(t, other.Wipe())
+		other.Kill()
+		check(t, os.RemoveAll(other.Dir))
 		c.restart(other)
 	}
 	for i := range streams {
