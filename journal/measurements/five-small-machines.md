@@ -5,3 +5,19 @@
 On one machine the exchange keeps a ration of packets from collapsing the cluster. But that ration is a router's queue, and on [separate machines](separate-machines.md) packets cost the nodes' own CPU, in tunnels. Only those machines can say whether the spacing sees that scarcity in time.
 
 **Do five nodes of 4 cores carry all of `silent.json`'s load, with TLS and tokens, with a p99 of 50 ms and a longest wait of 250 ms when the busiest goes silent?** And is that better with direct clients or with relayed ones? The smallest cluster that answers it has those five, and four machines of 8 cores for the clients. 0.4.0 runs in turn on the same machines.
+
+## The first try, at 573656ec
+
+**No.** That commit had the first exchange and the relay, and none of the work on pacing or packing. The load was `silent.json`'s, with 20 s of warm-up, TLS and tokens. One run was whole and checked: 50 s, with a node cut off for 8 s. It acknowledged all 7.5 million appends, broke no promise and lost no lease, but its calm p99 was 7.2 s and growing. The others were single calm runs, which were not checked. Their figures are the range of one client machine's p99 in each 3 s.
+
+| load | 0.4.0 | direct clients | relayed clients |
+| --- | --- | --- | --- |
+| 100% | 5.6 to 6.3 s | 1.6 to 5.1 s | Half was acknowledged, after 16 s or more. |
+| 70% | 340 to 500 ms | 230 to 370 ms | 8 to 15 s |
+
+These machines were slower than the earlier sets, on which 0.4.0's forerunners had 0.7 to 0.9 s at the full load without TLS.
+
+- **What gave out was the protocol thread, and not packets or bytes.** The spacing was at its limit, and a node moved 26,000 packets a second in and 31,000 out. It sent 75 MB/s, where plain TCP carried 250 between the same machines.
+- A node used 1.5 cores, and the tunnel another. The protocol thread ran for 68% of the time. For most of the rest it was ready without a CPU, beside a fifth of the machine idle, or the host had paused it. Rounds took 20 to 100 ms, twelve times a second.
+- Of that thread's time, 39% went to peers' messages, mostly applying commits, 18% to the flush, 16% to clients' requests and 16% to the links with their TLS. The exchange's own bookkeeping took 7%.
+- Appends waited for seconds while only one node rationed them, for part of the run.
