@@ -111,9 +111,9 @@ func New(given Config, w World) *Node {
 	n.roll = silence.NewRoll(n.host, n.detector)
 	n.targets = relay.NewTargets(n.host, n.acceptForwarded, w.Inflow)
 	n.makeRelay(w)
-	n.watches = watch.New(n.host.Count)
+	n.watches = watch.New(n.host.Count, &n.host.Bulk)
 	n.groups = dispatch.New(dispatch.World{
-		Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
+		Now: w.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
 		Version: func() api.ClusterVersion { return n.host.Map.ClusterVersion() },
 	})
 	n.store = epochstore.New(epochstore.Config{
@@ -218,6 +218,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	}
 	n.shards.ReceiveBeforeLog(e)
 	n.sessions.NoteFollowed(e)
+	n.noteFollowed(e)
 	if !n.store.HasOldMap() { // See epochstore/oldmap.go.
 		n.log.Receive(e)
 	}
@@ -257,6 +258,7 @@ func (n *Node) Flush() (next time.Duration) {
 	next = min(next, cmp.Or(watchAt, next))
 	next = min(next, cmp.Or(n.sessions.GrantCredit(now), next))
 	next = min(next, cmp.Or(n.watches.Flush(now, n.shards.CommitWait()), next))
+	n.host.Bulk.Serve(now)
 	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
 		if n.log != nil {
@@ -281,6 +283,7 @@ func (n *Node) Flush() (next time.Duration) {
 	n.targets.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
 	next = min(next, cmp.Or(n.sessions.ReleaseAnswers(now), next))
+	next = min(next, cmp.Or(n.host.Bulk.Due(now), next))
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
 
@@ -329,6 +332,7 @@ func (n *Node) tick(now time.Duration) {
 	n.detector.Tick()
 	n.sessions.TickRationing(now, now-n.lastTick, n.log)
 	n.sessions.TickSpacing(now-n.lastTick, n.relaying.takePackets(), n.toldToStop != 0)
+	n.tickBulk(now - n.lastTick)
 	n.store.Tick()
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
