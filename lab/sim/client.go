@@ -30,10 +30,11 @@ type Client struct {
 	cut     map[*Node]bool
 	alarmAt time.Duration
 	// troubled is set once the client has had a fault of its own, which L2 exempts.
-	troubled bool
-	leases   []*Lease
-	serial   int
-	gateway  bool
+	troubled  bool
+	leases    []*Lease
+	consumers []*Consumer
+	serial    int
+	gateway   bool
 	// behindBalancer is set if no node's own address can be reached.
 	behindBalancer bool
 	// While it is frozen, overdue has what it would have done. thawedAt is when that last ended.
@@ -81,12 +82,12 @@ func (c *Cluster) newClient(config clientcore.Config) *Client {
 		behindBalancer: slices.Contains(config.Seeds, balancerAddr),
 	}
 	cl.session = clientcore.New(config, clientcore.World{
-		Now:  cl.now,
-		Rand: rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
-		Log:  c.logger(cl),
-		Dial: cl.dial,
-		Send: func(id clientcore.LinkID, r *api.Request) { cl.links[id].request(r) },
-		Hold: func(id clientcore.LinkID, hold bool) { cl.links[id].requests.set(hold) },
+		Now:       cl.now,
+		Rand:      rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
+		Log:       c.logger(cl),
+		Dial:      cl.dial,
+		Send:      func(id clientcore.LinkID, r *api.Request) { cl.links[id].request(r) },
+		Hold:      func(id clientcore.LinkID, hold bool) { cl.links[id].requests.set(hold) },
 		DelayAcks: func(id clientcore.LinkID, delay bool) { cl.links[id].packets.delaysAcks = delay },
 		Close: func(id clientcore.LinkID) {
 			cl.links[id].close()
@@ -128,6 +129,7 @@ func (cl *Client) dial(id clientcore.LinkID, addr string) {
 			cl.rearm()
 		},
 		broken: func() {
+			cl.upsetConsumers()
 			cl.session.Broken(id, errReset)
 			cl.rearm()
 		},
@@ -170,6 +172,7 @@ func (cl *Client) Avoid(n *Node) {
 // Mend undoes every Cut of this client.
 func (cl *Client) Mend() {
 	cl.cluster.Tracef("%v can reach every node", cl)
+	cl.upsetConsumers()
 	clear(cl.cut)
 	cl.cluster.pumpLinks()
 }
@@ -188,6 +191,7 @@ func (cl *Client) Thaw() {
 		return
 	}
 	cl.cluster.Tracef("%v thaws", cl)
+	cl.upsetConsumers()
 	overdue := cl.overdue
 	cl.frozen, cl.overdue, cl.alarmAt, cl.thawedAt = false, nil, never, cl.cluster.Now()
 	for _, f := range overdue {
@@ -225,6 +229,7 @@ func (cl *Client) Close() {
 
 func (cl *Client) trouble() {
 	cl.troubled = true
+	cl.upsetConsumers()
 	for _, l := range cl.leases {
 		l.protect(false)
 	}

@@ -125,9 +125,20 @@ type task struct {
 
 // NewConsumer returns a consumer that has yet to Start.
 func (cl *Client) NewConsumer(g *api.GroupDefinition) *Consumer {
-	return &Consumer{
+	k := &Consumer{
 		client: cl, group: g, TTL: 2 * time.Second, Window: 1 << 20, Budget: 256 << 20, Concurrency: 8, MaxBatch: 1,
 		Handle: func(b *clientcore.Batch) (time.Duration, int) { return time.Millisecond, len(b.Entries) },
+	}
+	cl.consumers = append(cl.consumers, k)
+	return k
+}
+
+// upsetConsumers tells the checker that a fault of the client may have cost its members their connections.
+func (cl *Client) upsetConsumers() {
+	for _, k := range cl.consumers {
+		if k.current != nil {
+			k.current.checker.Upset(cl.cluster.Now())
+		}
 	}
 }
 
@@ -176,6 +187,7 @@ func (k *Consumer) seat(m *membership) {
 func (k *Consumer) Resume() {
 	if m := k.current; m != nil && !m.resuming {
 		m.resuming = true
+		m.checker.Upset(k.client.cluster.Now() + recovery)
 		k.raiseTerm(m, m.ref.Term+1)
 	}
 }
@@ -239,6 +251,7 @@ func (k *Consumer) work(m *membership) {
 			break
 		}
 		m.checker.Took(b.Kind, record.ShardID(b.Shard), b.Entries)
+		m.checker.Began(b.Kind, record.ShardID(b.Shard), b.Entries[0], b.Failures)
 		t := &task{Batch: b, receipt: b.Receipt()}
 		m.inHand = append(m.inHand, t)
 		var took time.Duration
@@ -263,6 +276,12 @@ func (k *Consumer) finish(m *membership, t *task, b *clientcore.Batch) {
 		return
 	}
 	m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, t.succeeded, true)
+	if t.succeeded < len(b.Entries) && k.client.cluster.Map().ClusterVersion() >= api.ClusterVersion4 {
+		if len(k.client.cut) > 0 {
+			k.client.upsetConsumers()
+		}
+		m.checker.Failed(b.Kind, record.ShardID(b.Shard), b.Entries[t.succeeded], k.RetryAfter)
+	}
 	if b.Kind == api.Run_GAP {
 		k.Gaps += t.succeeded
 	} else {
@@ -291,6 +310,9 @@ func (m *membership) keepReceipt(t *task) {
 }
 
 func (k *Consumer) stop() (m *membership) {
+	if k.current != nil {
+		k.current.checker.Upset(never)
+	}
 	m, k.current, k.running = k.current, nil, false
 	k.life++
 	return m
@@ -316,7 +338,10 @@ func (k *Consumer) Leave() {
 // Drain has it begin no more batches, and stay a member.
 func (k *Consumer) Drain() {
 	if m := k.current; m != nil {
-		k.client.after(0, func() { m.Drain() })
+		k.client.after(0, func() {
+			m.Drain()
+			m.checker.Drained()
+		})
 	}
 }
 

@@ -19,6 +19,7 @@
 //	L1, L2  expiry.go   silent leases end, and renewed ones don't
 //	N2      limits.go   an append is refused only for its own namespace's limits
 //	G1-G4   groups.go   a group skips nothing, keeps each stream's order, and gives it to one member
+//	G6-G8   tasks.go    attempts and delays are true, and a member that drains begins nothing
 //	D1-D4   aftermath.go after a disaster, nothing lost or unsure passes for sure
 //
 // Each is checked twice where it can be: on the wire, which tests the nodes, and
@@ -88,7 +89,10 @@ func New(w World) *Checker {
 	c.watches = &watches{l, c.reads}
 	c.history = &history{l, map[uint64][]*storedRun{}, map[uint64][]spell{}}
 	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards), tenures: make([]tenure, w.Shards)}
-	c.consumption = &consumption{c.leases, map[generationName]*generation{}, map[groupShard]*generation{}}
+	c.consumption = &consumption{
+		leases: c.leases, expiry: c.expiry, generations: map[generationName]*generation{}, current: map[groupShard]*generation{},
+		epochBegan: map[record.ShardID]time.Duration{},
+	}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
 		c.leases.committed(e)
@@ -125,7 +129,11 @@ func (c *Checker) Synced(machine int, run record.Run) {
 // Opened notes that some node's map has an epoch that begins at start. A map's
 // epochs must be passed in order.
 func (c *Checker) Opened(shard record.ShardID, epoch record.Epoch, start record.Offset) {
+	known := len(c.ledger.shards[shard].epochs)
 	c.sealed.opened(shard, epoch, start)
+	if len(c.ledger.shards[shard].epochs) > known {
+		c.consumption.changedEpoch(shard)
+	}
 }
 
 // Applied notes that some node treats a shard's records below next as committed.
@@ -262,6 +270,9 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	case request.Scan != nil:
 		c.reads.scan(x.shard, request.Scan, r, asOf)
 	case request.Subscribe != nil && r.Code == api.Code_OK:
+		if request.Subscribe.Group != nil {
+			c.consumption.sentRun(request.Subscribe, r)
+		}
 		x.delivered(r, asOf)
 	}
 }

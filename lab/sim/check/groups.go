@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
@@ -24,6 +25,11 @@ type consumption struct {
 	generations map[generationName]*generation
 	// current is the generation that each shard's progress is of.
 	current map[groupShard]*generation
+	expiry  *expiry
+	// epochBegan is when each shard's last did.
+	epochBegan map[record.ShardID]time.Duration
+	// recentFailures has those that a fault could still excuse.
+	recentFailures []*failure
 }
 
 type generationName struct {
@@ -46,20 +52,6 @@ type generation struct {
 	members   []*Member
 }
 
-// unblamedDeaths is how many members die with an event before one's death counts as its failure.
-const unblamedDeaths = 4
-
-// blames returns how many deaths of members may have counted as an event's failures.
-func (g *generation) blames() uint32 {
-	deaths := uint32(0)
-	for _, m := range g.members {
-		if m.lease.ended != nil && !m.left {
-			deaths++
-		}
-	}
-	return deaths - min(deaths, unblamedDeaths)
-}
-
 type consumedShard struct {
 	// open has the events from the group's start up to scanned that progress has not passed.
 	open    []*entry
@@ -80,6 +72,7 @@ type fate struct {
 	failures                          uint32
 	// by is the last member that handled it.
 	by *Member
+	tries
 }
 
 func (g *generation) fate(e *entry) *fate {
@@ -179,7 +172,7 @@ func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
 			continue
 		}
 		f, after := g.fate(c.at(at.shard, p.Key.Offset)), g.definition.ParkAfter
-		if f.parked = true; after == 0 || f.failures+g.blames() < after {
+		if f.parked = true; after == 0 || f.failures+g.blames(p.Key.Stream) < after {
 			c.failf("G1", "%v parks offset %d after %d failures, and the group asked for %d", at, p.Key.Offset, f.failures, after)
 		}
 	}
@@ -212,6 +205,12 @@ type Member struct {
 	// noticed has, by shard, the events that were gone when it took the notice that it has in hand.
 	noticed map[record.ShardID][]*fate
 	left    bool
+
+	incarnation uint64
+	// wasSent has the streams of which a node has sent it events.
+	wasSent    map[string]bool
+	draining   bool
+	upsetUntil time.Duration
 }
 
 // Left notes that the member has left without running out of time.
@@ -221,7 +220,10 @@ func (m *Member) Left() { m.left = !m.waived && m.lease.ended == nil }
 func (c *Checker) Member(group string, ref *api.GroupRef) *Member {
 	shard := record.ShardID(api.ShardOf(api.MembersOf(group), c.ledger.Shards))
 	g := c.consumption.generations[generationName{group, ref.Generation}]
-	m := &Member{c.consumption, g, c.leases.all[incarnation{shard, ref.Incarnation}], map[record.ShardID][]*fate{}, false}
+	m := &Member{
+		consumption: c.consumption, group: g, lease: c.leases.all[incarnation{shard, ref.Incarnation}],
+		noticed: map[record.ShardID][]*fate{}, incarnation: ref.Incarnation, wasSent: map[string]bool{},
+	}
 	if g != nil && m.lease != nil { // Either may be among records whose loss was accepted.
 		g.members = append(g.members, m)
 	}
