@@ -78,6 +78,7 @@ func check(ops []op) *checker {
 	c.checkTokens()
 	c.checkRetries()
 	c.checkGroup()
+	c.checkAttempts()
 	c.checkLock()
 	c.checkValues()
 	for o := range c.each(kindBreach) {

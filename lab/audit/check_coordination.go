@@ -41,6 +41,36 @@ func (c *checker) checkGroup() {
 	}
 }
 
+// checkAttempts wants an attempt to count no failure that didn't happen, and one that counts a failure to come after
+// the delay that it asked for. A fault may leave a failure uncounted, with its delay, but not nearly all of them.
+func (c *checker) checkAttempts() {
+	const enoughToJudge = 10
+	failures, last := map[position]uint64{}, map[position]*op{}
+	retries, counted := 0, 0
+	for o := range c.each(kindDelivery) {
+		e := o.Entries[0]
+		at := position{e.Shard, e.Offset}
+		if o.Attempt < 1 || o.Attempt > 1+failures[at] {
+			c.breach("G6", "a member in %s got %+v as attempt %d, after %d failures", o.Client, e, o.Attempt, failures[at])
+		}
+		if before := last[at]; before != nil && !before.ok() {
+			retries++
+			if o.Attempt > before.Attempt {
+				counted++
+			}
+			if waited := o.Sent - before.Got; o.Attempt > before.Attempt && waited < before.RetryAfter {
+				c.breach("G6", "%+v came again after %v, and the member in %s had asked for %v", e, waited, before.Client, before.RetryAfter)
+			}
+		}
+		if last[at] = o; !o.ok() {
+			failures[at]++
+		}
+	}
+	if retries >= enoughToJudge && counted < retries/4 {
+		c.breach("G6", "only %d of %d failures were counted", counted, retries)
+	}
+}
+
 // checkLock wants no client to hold the lock once one with a higher token has, and fenced appends to be in the order of their tokens.
 func (c *checker) checkLock() {
 	claims := slices.Collect(c.each(kindHeld))

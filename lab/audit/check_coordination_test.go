@@ -32,8 +32,18 @@ func goodCoordination() []op {
 	}
 	for i := range ops {
 		ops[i].Sent, ops[i].Got = time.Duration(10*i), time.Duration(10*i+5)
+		if ops[i].Kind == kindDelivery {
+			ops[i].Attempt = 1
+		}
 	}
 	return ops
+}
+
+// retry has the first delivery fail and ask for a delay. The event comes again 15 ns later, and the next follows.
+func retry(ops []op, delay time.Duration) {
+	ops[4].Error, ops[4].RetryAfter = "failed", delay
+	ops[6].Attempt = 2
+	ops[5].Sent, ops[5].Got = ops[6].Got+1, ops[6].Got+2
 }
 
 func TestEachLieAboutGroupsLocksAndValuesIsCaught(t *testing.T) {
@@ -47,6 +57,9 @@ func TestEachLieAboutGroupsLocksAndValuesIsCaught(t *testing.T) {
 		{"G2", "an event passes one that has failed", func(ops []op) { ops[4].Error = "failed" }},
 		{"G2", "an event passes one that is in hand", func(ops []op) { ops[5].Sent = ops[4].Sent }},
 		{"G2", "a member has two events of a stream", func(ops []op) { ops[6].Sent = ops[5].Sent }},
+		{"G6", "an attempt counts a success", func(ops []op) { ops[6].Attempt = 2 }},
+		{"", "a retry is on time", func(ops []op) { retry(ops, 15) }},
+		{"G6", "a retry is early", func(ops []op) { retry(ops, 16) }},
 		{"K1", "a holder goes on after the next", func(ops []op) { ops[0].Sent, ops[0].Got = ops[3].Sent, ops[3].Got }},
 		{"K2", "an earlier holder writes", func(ops []op) { ops[1].Fence = 3 }},
 		{"V1", "a put takes effect twice", func(ops []op) { ops[12].Entries[0].ID = "late" }},

@@ -33,6 +33,8 @@ type suite struct {
 	nodes   *injection.Injector
 	drivers []*driver
 	relay   relay
+	// upgrades is set if the nodes begin as an older release, which keeps no delays of retries.
+	upgrades bool
 	// appended has when each event was sent, by its ID.
 	appended sync.Map
 }
@@ -111,7 +113,7 @@ func runSuite(ctx context.Context, rec *recorder, binary, older, dir string, dri
 
 	running, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	s := &suite{load: &load{recorder: rec, running: running, clients: []*client.Client{reader}}, nodes: nodes}
+	s := &suite{upgrades: older != "", load: &load{recorder: rec, running: running, clients: []*client.Client{reader}}, nodes: nodes}
 	if s.cluster, err = reader.Cluster(ctx); err != nil {
 		return err
 	}

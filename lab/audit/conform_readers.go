@@ -119,7 +119,7 @@ func (rs *readers) beMember(d *driver) bool {
 			rs.expect(r.Error == "", d, "L4", "Consume gave up, or could not leave: %s", r.Error)
 			return r.Error == ""
 		}
-		o := op{Kind: kindDelivery, Client: d.name, Entries: []entry{r.Events[0].entry()}, Sent: rs.now()}
+		o := op{Kind: kindDelivery, Client: d.name, Entries: []entry{r.Events[0].entry()}, Attempt: r.Number, Sent: rs.now()}
 		rs.active.Go(func() { rs.handle(d, o, r.ID) })
 	}
 }
@@ -130,8 +130,13 @@ func (rs *readers) handle(d *driver, o op, delivery int) {
 		time.Sleep(rand.N(50 * time.Millisecond))
 	}
 	if oneIn(200) {
+		failure := command{Do: "fail", Of: delivery}
+		if oneIn(2) && !rs.upgrades {
+			o.RetryAfter = 700 * time.Millisecond // Longer than the first three pauses that a node would choose.
+			failure.Do, failure.DelayMs = "postpone", o.RetryAfter.Milliseconds()
+		}
 		rs.finish(o, errHandlerFailed)
-		d.begin(command{Do: "fail", Of: delivery})
+		d.begin(failure)
 		return
 	}
 	rs.finish(o, nil)

@@ -28,6 +28,7 @@ type command struct {
 	Texts    []string `json:"texts,omitempty"`
 	After    string   `json:"after,omitempty"`
 	TTLMs    int64    `json:"ttl,omitempty"`
+	DelayMs  int64    `json:"delay,omitempty"`
 	Revision *uint64  `json:"revision,omitempty"`
 }
 
@@ -42,7 +43,7 @@ type reply struct {
 	Events []replyEvent
 	// Instances are a listing's.
 	Instances []replyInstance
-	// Number is an incarnation, a token, a revision or a time in milliseconds.
+	// Number is an incarnation, a token, a revision, an attempt or a time in milliseconds.
 	Number uint64
 	Text   string
 	Held   bool

@@ -172,7 +172,7 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, err error) {
 		select {
 		case delivery := <-madeBy[goMember](d, c.Of).deliveries:
 			d.made.Store(c.ID, delivery)
-			r.Events = replyEvents(delivery.event)
+			r.Events, r.Number = replyEvents(delivery.event), uint64(delivery.event.Attempt)
 		case <-madeBy[goMember](d, c.Of).ended.Done():
 			if why := context.Cause(madeBy[goMember](d, c.Of).ended); why != io.EOF {
 				err = why
@@ -182,6 +182,8 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, err error) {
 		madeBy[goDelivery](d, c.Of).verdict <- nil
 	case "fail":
 		madeBy[goDelivery](d, c.Of).verdict <- errors.New("as ordered")
+	case "postpone":
+		madeBy[goDelivery](d, c.Of).verdict <- client.RetryAfter(time.Duration(c.DelayMs)*time.Millisecond, nil)
 	case "leave":
 		madeBy[goMember](d, c.Of).leave()
 	default:

@@ -6,7 +6,7 @@ import json
 import logging
 import sys
 
-from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, TidelineError
+from tideline import ConflictError, Event, LeaseLostError, RefusedError, RetryAfter, Tideline, TidelineError
 
 
 def place(record):
@@ -119,7 +119,7 @@ class Driver:
         member, deliveries = self.made[of]
         event, self.made[id] = await deliveries.get()
         if event:
-            return {"events": [plain(event)]}
+            return {"events": [plain(event)], "number": event.attempt}
         return None if member.cancelled() else member.result()
 
     async def acknowledge(self, id, of):
@@ -127,6 +127,9 @@ class Driver:
 
     async def fail(self, id, of):
         self.made.pop(of).set_exception(RuntimeError("as ordered"))
+
+    async def postpone(self, id, of, delay):
+        self.made.pop(of).set_exception(RetryAfter(delay / 1000))
 
     async def leave(self, id, of):
         self.made[of][0].cancel()

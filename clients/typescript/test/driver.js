@@ -2,7 +2,7 @@
 import { createInterface } from "node:readline";
 import { PassThrough } from "node:stream";
 
-import { ConflictError, RefusedError, Tideline, TidelineError } from "@harborline/tideline";
+import { ConflictError, RefusedError, RetryAfter, Tideline, TidelineError } from "@harborline/tideline";
 
 const client = new Tideline();
 /** What each command has left behind, by its id. */
@@ -58,7 +58,8 @@ const commands = {
 
   join({ id, name, text, ttl }) {
     const [queue, leaving] = [new PassThrough({ objectMode: true }), new AbortController()];
-    const handler = (event) => new Promise((resolve, reject) => queue.write({ event, resolve, reject }));
+    const handler = (event, { attempt }) =>
+      new Promise((resolve, reject) => queue.write({ event, attempt, resolve, reject }));
     client.consume(name, text, handler, { ttlMs: ttl, signal: leaving.signal }).then(
       () => queue.end(),
       (error) => queue.destroy(error),
@@ -68,10 +69,11 @@ const commands = {
   async take({ id, of }) {
     const { value } = await made.get(of).deliveries.next();
     made.set(id, value);
-    return value && { events: [plain(value.event)] };
+    return value && { events: [plain(value.event)], number: value.attempt };
   },
   acknowledge: ({ of }) => made.get(of).resolve(),
   fail: ({ of }) => made.get(of).reject(new Error("as ordered")),
+  postpone: ({ of, delay }) => made.get(of).reject(new RetryAfter(delay)),
   leave: ({ of }) => made.get(of).leaving.abort(),
 };
 

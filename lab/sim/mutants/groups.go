@@ -46,4 +46,17 @@ var ofGroups = []Mutant{
 	{"G5", "a member leaves before what it has handled is committed", []Edit{
 		{"clientcore/member.go", " && !m.awaitsCommit()", ""},
 	}},
+	{"G6", "an event comes again before the delay that its handler asked for", []Edit{
+		{"protocol/dispatch/stream.go", "if s.delayMs > 0 {", "if false {"},
+	}},
+	{"G7", "a member that drains begins events", []Edit{
+		{"clientcore/batches.go", "m.err != nil || m.draining", "m.err != nil"},
+		{"clientcore/slots.go", "m.draining = true", "_ = m"},
+	}},
+	{"G8", "the first death of a member counts against its events", []Edit{
+		{"protocol/dispatch/suspects.go", "uint32{0, 0, 16, 4, 1}", "uint32{1}"},
+	}},
+	{"G9", "a stream waits at a busy member beside a free slot", []Edit{
+		{"protocol/dispatch/loans.go", "return !d.refused && !d.noRoom &&", "return false &&"},
+	}},
 }

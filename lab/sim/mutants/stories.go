@@ -36,6 +36,8 @@ var Stories = map[string]Test{
 	"G3d": story("TestAMemberThatWakesAfterItsLeaseBeginsNoMoreEvents"),
 	"G3e": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
 	"G3s": story("TestGroupsWhoseMembersHandleNothingShareABoundAndSkipNothing"),
+	"G7":  story("TestARedeployRepeatsNoTaskAndHoldsUpNoOther"),
+	"G9":  story("TestNoTaskWaitsBesideAFreeSlot"),
 	"G4":  story("TestAMemberThatWasFrozenAndReplacedMovesNoProgress"),
 	"A4g": story("TestAnAcceptedLossKeepsTheSnapshotOfTheLostState"),
 	"A4h": story("TestAClaimFreesNothingWhileAShardMayYetLoseItsState"),
