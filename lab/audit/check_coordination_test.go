@@ -39,11 +39,11 @@ func goodCoordination() []op {
 	return ops
 }
 
-// retry has the first delivery fail and ask for a delay. The event comes again 15 ns later, and the next follows.
+// retry has the first delivery fail and ask for a delay. The event comes again 5 ns later, and the next follows.
 func retry(ops []op, delay time.Duration) {
 	ops[4].Error, ops[4].RetryAfter = "failed", delay
-	ops[6].Attempt = 2
-	ops[5].Sent, ops[5].Got = ops[6].Got+1, ops[6].Got+2
+	ops[5].Entries, ops[6].Entries = ops[6].Entries, ops[5].Entries
+	ops[5].Attempt = 2
 }
 
 func TestEachLieAboutGroupsLocksAndValuesIsCaught(t *testing.T) {
@@ -58,8 +58,8 @@ func TestEachLieAboutGroupsLocksAndValuesIsCaught(t *testing.T) {
 		{"G2", "an event passes one that is in hand", func(ops []op) { ops[5].Sent = ops[4].Sent }},
 		{"G2", "a member has two events of a stream", func(ops []op) { ops[6].Sent = ops[5].Sent }},
 		{"G6", "an attempt counts a success", func(ops []op) { ops[6].Attempt = 2 }},
-		{"", "a retry is on time", func(ops []op) { retry(ops, 15) }},
-		{"G6", "a retry is early", func(ops []op) { retry(ops, 16) }},
+		{"", "a retry is on time", func(ops []op) { retry(ops, 5) }},
+		{"G6", "a retry is early", func(ops []op) { retry(ops, 6) }},
 		{"K1", "a holder goes on after the next", func(ops []op) { ops[0].Sent, ops[0].Got = ops[3].Sent, ops[3].Got }},
 		{"K2", "an earlier holder writes", func(ops []op) { ops[1].Fence = 3 }},
 		{"V1", "a put takes effect twice", func(ops []op) { ops[12].Entries[0].ID = "late" }},
