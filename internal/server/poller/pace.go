@@ -28,18 +28,17 @@ const (
 	quietWindows    = 4
 	roundFrames     = 24
 	crowdGap        = 2 * time.Millisecond
-	// While socket threads are at work, there are turnsPerRound turns for each of their
-	// rounds. An append waits for four turns on its way, and for only two rounds. So a crowd's
-	// rounds are then always crowdGap apart (journal/socket-threads.md).
+	// While socket threads are at work, turns are turnsPerRound times as frequent as the gap says, and a crowd's gap
+	// is longGap. A turn that answers clients begins their thread's round, so the whole gap passes only if none does.
 	turnsPerRound = 2
 
 	// A node is short of CPU if the protocol thread has waited for one for over starvedFrom of the last
 	// starvedMemory or so. A crowd's rounds and turns then move apart, to mostStretch times as far at starvedFully.
 	// Larger batches cost less, and requests lose less by that than by queueing. See journal/short-of-cpu.md.
-	starvedFrom   = 0.2
-	starvedFully  = 0.4
+	starvedFrom   = 0.25
+	starvedFully  = 0.45
 	starvedMemory = time.Second
-	mostStretch   = 4
+	mostStretch   = 8
 )
 
 // A load is what has been read. clients counts the ordinary connections that have
@@ -124,7 +123,7 @@ func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap))
 func gapFor(frames float64, crowded, helped bool) time.Duration {
 	switch {
 	case crowded && helped:
-		return crowdGap
+		return longGap
 	case crowded:
 		return min(max(time.Duration(roundFrames/max(frames, 1)*float64(countWindow)), longGap), crowdGap)
 	case frames <= lightFrames:

@@ -163,7 +163,7 @@ func (s *set) post(t *thread) {
 	clear(s.sent)
 	s.sent = s.sent[:0]
 	if owner := s.poller.ownerOf(s); owner != t {
-		owner.bell.ring()
+		owner.bell.hurry()
 	}
 }
 
