@@ -47,6 +47,8 @@ type crew struct {
 	_       [64]byte // Every round writes the following, and reads the above.
 	// These measure the work for ordinary connections, for peers, and in turns, whichever thread does it.
 	sockets, links, turns meter
+	// help is the part of the first that the protocol thread has done for the socket threads. It is not in sockets.
+	help meter
 }
 
 type meter struct {
@@ -90,8 +92,9 @@ func (p *Poller) countRound(t *thread, ran time.Duration, done bool) {
 		p.crew.links.add(ran)
 	case p.protocol:
 		clients := t.spent.reading + t.spent.writing
-		share := float64(ran) / float64(max(clients+t.spent.peers+t.spent.turn, ran, 1))
+		share := float64(ran) / float64(max(t.spent.helping+clients+t.spent.peers+t.spent.turn, ran, 1))
 		p.crew.sockets.add(time.Duration(share * float64(clients)))
+		p.crew.help.add(time.Duration(share * float64(t.spent.helping)))
 		p.crew.links.add(time.Duration(share * float64(t.spent.peers)))
 		p.crew.turns.add(time.Duration(share * float64(t.spent.turn)))
 		if !done {
@@ -142,10 +145,11 @@ func (p *Poller) employ(before, after int64) {
 // next returns how many threads should work after a window of the given length.
 func (c *crew) next(working int, elapsed time.Duration) int {
 	c.sockets.endWindow(elapsed)
+	c.help.endWindow(elapsed)
 	c.links.endWindow(elapsed)
 	c.turns.endWindow(elapsed)
-	needed := min(int(math.Ceil(c.sockets.load/socketShare)), c.most)
-	if c.sockets.load+c.links.load+c.turns.load < aloneShare {
+	needed := min(max(int(math.Ceil(c.sockets.load/socketShare)), min(working, 1)), c.most)
+	if c.sockets.load+c.help.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0
 	}
 	if needed >= working {

@@ -83,7 +83,7 @@ func (t *thread) run(name string, round func(*thread) (done bool)) {
 }
 
 // spent is where a round's time went. Sleeping is as far as it was meant, and oversleeping the rest.
-type spent struct{ sleeping, oversleeping, reading, turn, peers, writing time.Duration }
+type spent struct{ sleeping, oversleeping, helping, reading, turn, peers, writing time.Duration }
 
 // addSleep counts a sleep that was meant to take at most limit.
 func (s *spent) addSleep(limit, took time.Duration) {
@@ -98,6 +98,7 @@ func (t *thread) describeRound() (details []any) {
 		}
 	}
 	add("waking", t.spent.oversleeping)
+	add("helping", t.spent.helping)
 	add("reading", t.spent.reading)
 	add("peers", t.spent.peers)
 	add("turn", t.spent.turn)
@@ -119,7 +120,9 @@ func (t *thread) lap() time.Duration {
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
 	t.yielder.YieldIfDue()
-	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
+	next := min(t.lookedAt+p.turnGap(), t.turnDue)
+	t.help(next)
+	t.nap(next)
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
@@ -131,9 +134,9 @@ func (t *thread) protocolRound() (done bool) {
 	}
 	t.spent.peers = t.lap()
 
-	next := p.config.Turn()
+	wait := p.config.Turn()
 	t.spent.turn = t.lap()
-	t.turnDue = t.lapAt + next
+	t.turnDue = t.lapAt + wait
 
 	for _, s := range p.sets {
 		s.post(t)
@@ -172,6 +175,8 @@ func (t *thread) socketRound() (done bool) {
 		patience = 0
 	case len(t.sets) == 0:
 		patience = forever
+	case t != p.linkThread && p.sharesSets(): // It would be woken for each request that its helper takes.
+		patience = 0
 	}
 	t.await(t.lapAt + patience)
 	allRead := t.read(socketSlice)
@@ -311,9 +316,9 @@ func (t *thread) writeSet(s *set) (done bool) {
 }
 
 // enter locks a set, whose last owner may still be in it. The protocol thread
-// must not wait for that one, and comes back in its next round instead.
+// must not wait for that one, and comes back in its next round instead. Nor does a socket thread wait for its helper.
 func (t *thread) enter(s *set) bool {
-	if t == t.poller.protocol {
+	if t == t.poller.protocol || s.isOrdinary() && t.poller.sharesSets() {
 		return s.serving.TryLock()
 	}
 	s.serving.Lock()
