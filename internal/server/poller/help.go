@@ -53,7 +53,7 @@ func (t *thread) helpWriting() (wrote bool) {
 	return wrote
 }
 
-// helpReading reports whether it has read any set.
+// helpReading reports whether it has read any set. It leaves those that relay, since no turn may wait for the relay.
 func (t *thread) helpReading() (read bool) {
 	sets := t.poller.ordinary
 	if t.slice.over || !t.waiter.wait(sets, noBell, 0, t.ready) {
@@ -61,7 +61,7 @@ func (t *thread) helpReading() (read bool) {
 	}
 	for n := range sets {
 		i := (n + t.rounds) % len(sets)
-		if s := sets[i]; t.ready[i] && !t.slice.over && s.serving.TryLock() {
+		if s := sets[i]; t.ready[i] && !t.slice.over && !s.isRelaying() && s.serving.TryLock() {
 			s.read(t)
 			s.serving.Unlock()
 			read = true

@@ -28,6 +28,8 @@ type set struct {
 	// unwritten is set while there is mail or a writable connection, and unread while the set needs another read.
 	unwritten, unread atomic.Bool
 	lag
+	// relayingUntil is a window of the pace. See isRelaying.
+	relayingUntil atomic.Uint64
 
 	serving sync.Mutex // is held while a thread reads or writes, and guards the following
 	// listing has the connections that were ready at listedAt. waiting is its end, which no round has had time for yet.
