@@ -20,6 +20,8 @@ const (
 	aloneShare = 0.5
 	// Otherwise there are enough socket threads for each to work for at most socketShare of its time.
 	socketShare = 0.8
+	// The protocol thread helps them while the clients take helpShare of one thread's time. Below that it would mostly find nothing.
+	helpShare = 0.5
 	// A thread leaves once it has been needless for idleWindows in a row.
 	idleWindows = 10
 	// One joins at once when another has run out of time in roundsBeforeHiring in a row.
@@ -44,7 +46,9 @@ type crew struct {
 	spareFor int
 	// linking is set while the link thread is at work.
 	linking atomic.Bool
-	_       [64]byte // Every round writes the following, and reads the above.
+	// helped is set while the protocol thread helps the socket threads.
+	helped atomic.Bool
+	_      [64]byte // Every round writes the following, and reads the above.
 	// These measure the work for ordinary connections, for peers, and in turns, whichever thread does it.
 	sockets, links, turns meter
 	// help is the part of the first that the protocol thread has done for the socket threads. It is not in sockets.
@@ -148,6 +152,7 @@ func (c *crew) next(working int, elapsed time.Duration) int {
 	c.help.endWindow(elapsed)
 	c.links.endWindow(elapsed)
 	c.turns.endWindow(elapsed)
+	c.helped.Store(working > 0 && c.sockets.load+c.help.load >= helpShare)
 	needed := min(max(int(math.Ceil(c.sockets.load/socketShare)), min(working, 1)), c.most)
 	if c.sockets.load+c.help.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0

@@ -33,7 +33,7 @@ func (t *thread) help(until time.Duration) {
 }
 
 // sharesSets reports whether the protocol thread may be in a socket thread's set.
-func (p *Poller) sharesSets() bool { return p.pace.gap.Load() > 0 && p.crew.working.Load() > 0 }
+func (p *Poller) sharesSets() bool { return p.pace.gap.Load() > 0 && p.crew.helped.Load() }
 
 // helpWriting reports whether it has finished some set's mail. It takes the sets in the opposite order to their owners.
 func (t *thread) helpWriting() (wrote bool) {

@@ -15,6 +15,7 @@ func withLateSocketThread(t *testing.T, onFrame func()) (p *Poller, c *Conn, cli
 	t.Cleanup(func() { p.Close(0) })
 	p.pace.gap.Store(int64(longGap))
 	p.crew.working.Store(1)
+	p.crew.helped.Store(true)
 	client, accepted := socketPair(t)
 	return p, adopt(t, p, accepted, Options{MaxFrame: 1}, newHooks(onFrame)), client
 }
@@ -71,7 +72,15 @@ func TestHelpCountsAsWorkButNeedsNoThread(t *testing.T) {
 		c.turns.add(countWindow * 3 / 10)
 		working = c.next(working, countWindow)
 	}
-	if working != 1 {
-		t.Errorf("%d socket threads are at work, want 1", working)
+	if working != 1 || !c.helped.Load() {
+		t.Errorf("%d socket threads are at work, and helped is %v: want 1 that is helped", working, c.helped.Load())
+	}
+	for range idleWindows {
+		c.sockets.add(countWindow * 3 / 10)
+		c.turns.add(countWindow * 3 / 10)
+		working = c.next(working, countWindow)
+	}
+	if c.helped.Load() {
+		t.Error("a socket thread with little to do is helped")
 	}
 }

@@ -134,3 +134,11 @@ func TestNothingButATurnEndsTheGap(t *testing.T) {
 	case <-time.After(moment / 2):
 	}
 }
+
+func TestASmallCrowdDoesNotPayForQuickTurns(t *testing.T) {
+	for clients, want := range map[float64]time.Duration{30: crowdGap, 300: longGap} {
+		if gap := gapFor(2*clients, clients, true, true); gap != want {
+			t.Errorf("with %v clients in a window the gap is %v, want %v", clients, gap, want)
+		}
+	}
+}
