@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync/atomic"
 	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -55,6 +56,11 @@ func (f directFile) ReadAt(p []byte, pos int64) (int, error) {
 }
 
 func (f directFile) readBlocks(p []byte, pos int64) (done int, err error) {
+	if whole := len(p) / blockBytes * blockBytes; whole > 0 && pos%blockBytes == 0 && uintptr(unsafe.Pointer(&p[0]))%blockBytes == 0 {
+		if done, err = f.File.ReadAt(p[:whole], pos); err != nil || done == len(p) {
+			return done, err
+		}
+	}
 	buf := spareBuffer.Swap(nil)
 	if buf == nil {
 		buf = new([directBytes]byte)

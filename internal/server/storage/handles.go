@@ -24,7 +24,7 @@ type handle struct {
 	vfs.File
 	// users counts readers, and one more while the handle is in open.
 	users int
-	// reads counts those that were system calls, since the last call of cool.
+	// reads counts the pieces that were asked for since the last call of cool.
 	reads  atomic.Int64
 	mapped atomic.Pointer[mapping]
 }
@@ -88,15 +88,29 @@ func (h *handles) forget(names ...string) {
 	}
 }
 
-// cool closes the mapped files, so that a file stays mapped only while it is
-// read a lot and is in the page cache.
+// cool closes the mapped files, unless they are still read a lot and are in the page cache.
 func (h *handles) cool() {
+	busy := make(map[string]*handle)
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	for name, f := range h.open {
-		if f.reads.Store(0); f.mapped.Load() != nil {
+		switch reads := f.reads.Swap(0); {
+		case f.mapped.Load() == nil:
+		case reads < h.mapAfter:
+			h.evict(name)
+		default:
+			f.users++
+			busy[name] = f
+		}
+	}
+	h.mu.Unlock()
+	for name, f := range busy {
+		cached := f.mapped.Load().isCached(f.File)
+		h.mu.Lock()
+		if !cached && h.open[name] == f {
 			h.evict(name)
 		}
+		f.unuse()
+		h.mu.Unlock()
 	}
 }
 
@@ -126,10 +140,8 @@ func (f *lazyFile) prepare(reads int64) (m *mapping, err error) {
 			return nil, err
 		}
 	}
-	if m = f.handle.mapped.Load(); m != nil || f.unmapped {
-		return m, nil
-	}
-	if n, enough := f.handle.reads.Add(reads), f.handles.mapAfter; n-reads < enough && enough <= n {
+	n, enough := f.handle.reads.Add(reads), f.handles.mapAfter
+	if !f.unmapped && f.handle.mapped.Load() == nil && n-reads < enough && enough <= n {
 		if m = mapIfCached(f.handle.File); m != nil && !f.handle.mapped.CompareAndSwap(nil, m) {
 			m.close()
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -35,11 +36,21 @@ func mapIfCached(f vfs.File) *mapping {
 		return nil
 	}
 	m := &mapping{bytes}
-	if absent, ok := absentPages(bytes[:info.Size()]); !ok || !readIn(f, absent) {
+	if !m.isCached(f) {
 		m.close()
 		return nil
 	}
 	return m
+}
+
+// isCached reports whether all of the mapped file is in the page cache, once it has read in any few pages that are not.
+func (m *mapping) isCached(f vfs.File) bool {
+	info, err := f.Stat()
+	if err != nil || info.Size() > int64(len(m.bytes)) {
+		return false
+	}
+	absent, ok := absentPages(m.bytes[:info.Size()])
+	return ok && readIn(f, absent)
 }
 
 // readIn brings a few pages into the page cache. Even a file that was just written
@@ -66,6 +77,9 @@ func (m *mapping) close() {
 func (m *mapping) gather(dst []byte, pieces []logfile.Piece) (ok bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { ok = recover() == nil }()
+	for _, p := range pieces { // They lie far apart, so each would be waited for in turn.
+		prefetch.Slice(m.bytes[p.Pos:][:p.Size])
+	}
 	for _, p := range pieces {
 		dst = dst[copy(dst, m.bytes[p.Pos:][:p.Size]):]
 	}

@@ -91,9 +91,10 @@ func (p *packer) keepPace(pass passPace) {
 }
 
 func (s *Store) runPacker() {
-	p := &packer{Store: s, pace: throttle{env: s.env}}
+	p := &cutter{packer: &packer{Store: s, pace: throttle{env: s.env}}}
 	for rest := s.tick; s.sleep(rest) && s.failure() == nil; {
 		rest = s.tick
+		p.releaseIfIdle()
 		if floors := s.records.floors.Load(); floors != nil { // Until then, the janitor would delete no file.
 			p.closeOldFiles()
 			if files, frees := p.choose(*floors); len(files) > 0 && !p.pass(files, *floors, frees) {
@@ -222,12 +223,12 @@ func (l *recordLog) mayBeTrimmed(shard record.ShardID, e entry) bool {
 }
 
 // pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
-func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole bool) {
-	l, needed, pass := p.records, p.records.needs(floors), p.beginPass()
+func (c *cutter) pass(files []*file, floors []disk.Floor, frees bool) (whole bool) {
+	l, needed, pass := c.records, c.records.needs(floors), c.beginPass()
 	spans := make(map[record.ShardID][]record.Stretch)
 	for _, f := range files {
-		if f.created.IsZero() || pass.backlog > float64(2*p.passBytes) {
-			p.readIntoCache(f)
+		if f.created.IsZero() || pass.backlog > float64(2*c.passBytes) {
+			c.readIntoCache(f)
 		}
 		for shard, e := range l.catalog.spansOf(f) {
 			if needed(shard, e) {
@@ -242,12 +243,13 @@ func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole boo
 	if files[0].backfilled {
 		written = files[0].number // Repair goes backwards, so a file of its own begins with its newest records.
 	}
-	defer p.janitorWake.notify()
-	c, whole := cutter{packer: p, written: written}, true
+	defer c.janitorWake.notify()
+	c.written = written
+	whole = true
 	for _, shard := range slices.Sorted(maps.Keys(spans)) {
-		whole = (frees || !p.space.isFull()) && p.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
-		if p.keepPace(pass); frees && p.space.usage().Tight {
-			p.pace.share = mostPackShare
+		whole = (frees || !c.space.isFull()) && c.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
+		if c.keepPace(pass); frees && c.space.usage().Tight {
+			c.pace.share = mostPackShare
 		}
 	}
 	return whole
@@ -264,17 +266,33 @@ func (p *packer) readIntoCache(f *file) {
 	}
 }
 
-// A cutter makes the packs of one pass, and keeps its buffers for that long.
+// A cutter makes packs, one at a time.
 type cutter struct {
 	*packer
 	written uint64
-	file    bytes.Buffer
-	arena   logfile.Arena
 
 	// The cut that is being gathered.
 	stretches []record.Stretch
-	entries   []record.Entry
 	bytes     int64
+	cutBuffers
+}
+
+// cutBuffers are kept from one pack to the next, since fresh ones would be much of a busy node's garbage.
+type cutBuffers struct {
+	entries []record.Entry
+	arena   logfile.Arena
+	file    bytes.Buffer
+	reader  fileReader
+	usedAt  time.Time
+}
+
+// keepBuffersFor is longer than a busy node's packer waits between passes.
+const keepBuffersFor = 30 * time.Second
+
+func (b *cutBuffers) releaseIfIdle() {
+	if time.Since(b.usedAt) > keepBuffersFor {
+		*b = cutBuffers{}
+	}
 }
 
 func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor disk.Floor) (whole bool) {
@@ -320,6 +338,7 @@ func (c *cutter) reset() {
 	c.stretches, c.entries, c.bytes = nil, c.entries[:0], 0
 	c.file.Reset()
 	c.arena.Reset()
+	c.usedAt = time.Now()
 }
 
 // finish makes a pack of what has been gathered from the log, and reports whether it has.

@@ -55,6 +55,13 @@ func BenchmarkOpenPacks(b *testing.B) {
 	}
 }
 
+// cpuTime returns what the process has used so far.
+func cpuTime(m *machine) time.Duration {
+	var usage unix.Rusage
+	m.must(unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // This has all the work of a pass and of the directory, with the log in the page cache. It then has retention purge every pack.
 func BenchmarkPacking(b *testing.B) {
 	const records = 2_500_000
@@ -75,25 +82,20 @@ func BenchmarkPacking(b *testing.B) {
 				m.await(m.store.Sync)
 			}
 		}
-		used := func() time.Duration {
-			var usage unix.Rusage
-			m.must(unix.Getrusage(unix.RUSAGE_SELF, &usage))
-			return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		}
-		before, began := used(), time.Now()
+		before, began := cpuTime(m), time.Now()
 		for m.store.Drop(nil); m.store.records.catalog.fileCount() > 0; {
 			time.Sleep(100 * time.Millisecond)
 		}
-		cpu, wall = cpu+used()-before, wall+time.Since(began)
+		cpu, wall = cpu+cpuTime(m)-before, wall+time.Since(began)
 
-		before, began = used(), time.Now()
+		before, began = cpuTime(m), time.Now()
 		for shard, end := range ends {
 			m.store.Remove(record.ShardID(shard), &record.Removal{Floors: record.Floors{{Offset: end}}, EndOf: someRemoval.EndOf})
 		}
 		for m.store.records.packs.size() > 16<<20 {
 			time.Sleep(100 * time.Millisecond)
 		}
-		purgeCPU, purgeWall = purgeCPU+used()-before, purgeWall+time.Since(began)
+		purgeCPU, purgeWall = purgeCPU+cpuTime(m)-before, purgeWall+time.Since(began)
 		m.stop()
 	}
 	b.ReportMetric(cpu.Seconds()/float64(b.N)/records*recordsPerSecond, "cores/node")

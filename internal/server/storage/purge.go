@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -62,16 +63,15 @@ func (p *packs) removalOf(shard record.ShardID) (removal *record.Removal) {
 	return removal
 }
 
-// A purger belongs to its goroutine, and keeps its buffers for one round of the shards.
-type purger struct {
-	cutter
-	reader fileReader
-}
+// A purger belongs to its goroutine.
+type purger struct{ cutter }
 
 func (s *Store) runPurger() {
+	p := &purger{cutter{packer: &packer{Store: s}}}
 	for rest, share := s.tick, purgeShare; s.sleep(rest) && s.failure() == nil; {
 		rest = s.tick
-		p := &purger{cutter: cutter{packer: &packer{Store: s, pace: throttle{env: s.env, share: share}}}}
+		p.pace = throttle{env: s.env, share: share}
+		p.releaseIfIdle()
 		for _, shard := range s.records.packs.shardIDs() {
 			due, floors := false, s.records.floors.Load()
 			s.records.packs.inspect(shard, func(s *shardPacks) { due, s.purgeDue = s.purgeDue, false })
@@ -204,7 +204,7 @@ func (p *purger) purge(info packInfo, floor disk.Floor, removal *record.Removal)
 		return true
 	}
 	thinner := record.Thinner{Removal: removal}
-	stretches, ok := p.readThinned(info, &p.reader, &thinner)
+	stretches, ok := p.readThinned(info, &thinner)
 	if !ok {
 		return false
 	}
@@ -217,12 +217,13 @@ func (p *purger) purge(info packInfo, floor disk.Floor, removal *record.Removal)
 }
 
 // readThinned gives a thinner all of a pack that may be replaced, and returns the pack's stretches.
-func (c *cutter) readThinned(info packInfo, reader *fileReader, thinner *record.Thinner) (_ []record.Stretch, ok bool) {
+func (c *cutter) readThinned(info packInfo, thinner *record.Thinner) (_ []record.Stretch, ok bool) {
 	if info.damaged && c.sound.finding.Load() != 0 {
 		return nil, false // What can't be read of it may be the last copy, and yet prove readable.
 	}
 	packs := c.records.packs
-	opened, err := packs.load(info, packs.dir, reader)
+	c.usedAt = time.Now()
+	opened, err := packs.load(info, packs.dir, &c.reader)
 	if err == nil {
 		err = opened.Thin(thinner, c.rest)
 	}

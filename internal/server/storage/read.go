@@ -59,8 +59,7 @@ type search struct {
 	start time.Time
 	// bounds has all the offsets that it may ask about.
 	bounds record.Range
-	// arena is set for the packer's unfiltered reads. They take all of the log, so they make no garbage,
-	// and get no file mapped, which would put the whole log in the node's resident memory.
+	// arena is set for the packer's unfiltered reads, which take all of the log, so that they make no garbage.
 	arena  *logfile.Arena
 	lookUp lookUp
 }
@@ -169,8 +168,8 @@ func (l *recordLog) readSpan(s span, q record.Query, page *record.Page, arena *l
 	reader := spanReaders.Get().(*logfile.Reader)
 	defer spanReaders.Put(reader)
 	reader.Arena = arena
-	log := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.logName, unmapped: arena != nil}
-	sidecar := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.sidecarName, unmapped: arena != nil}
+	log := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.logName}
+	sidecar := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.sidecarName}
 	defer log.release()
 	defer sidecar.release()
 	if err := reader.Read(s.Span, log, sidecar, q, page); err != nil {

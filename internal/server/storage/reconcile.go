@@ -87,7 +87,7 @@ func (s *Store) share(pair packPair) (done bool) {
 // wholeRecords returns those of a pack that are neither removed nor due to be.
 func (c *cutter) wholeRecords(info packInfo) (entries []record.Entry, ok bool) {
 	thinner := record.Thinner{Removal: c.records.packs.removalOf(info.shard)}
-	if _, ok := c.readThinned(info, new(fileReader), &thinner); !ok {
+	if _, ok := c.readThinned(info, &thinner); !ok {
 		return nil, false
 	}
 	return slices.DeleteFunc(thinner.Finish(), func(e record.Entry) bool { return e.Record.Kind() == record.Removed }), true

@@ -59,7 +59,7 @@ func (c *cutter) refill(info packInfo, floor disk.Floor, entries []record.Entry)
 	}
 	removal := packs.removalOf(info.shard)
 	thinner := record.Thinner{Removal: removal}
-	stretches, ok := c.readThinned(info, new(fileReader), &thinner)
+	stretches, ok := c.readThinned(info, &thinner)
 	if !ok {
 		return false
 	}

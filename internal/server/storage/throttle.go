@@ -115,7 +115,8 @@ func (w *pacedWriter) Write(b []byte) (int, error) {
 		if err := w.pace.rest(); err != nil {
 			return 0, err
 		}
-		if w.file != nil { // A vfs.File may change what it is given, and a pack is compared with its bytes afterwards.
+		// A file in memory may change what it is given, and a pack is compared with its bytes afterwards.
+		if w.file != nil && w.file.Fd() == vfs.InvalidFd {
 			w.copied = append(w.copied[:0], piece...)
 			piece = w.copied
 		}

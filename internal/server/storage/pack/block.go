@@ -85,17 +85,17 @@ func (b *blockBuilder) add(k key, head, tail []byte) {
 	b.last = key{append(b.last.name[:shared], k.name[shared:]...), k.offset}
 }
 
-// sealBlock appends a block to out. It is compressed only if that saves an eighth, since every read then pays for it.
-func sealBlock(out, plain []byte, seed uint32) []byte {
+// sealBlock appends a block to out. It is compressed only if try is set and that saves an eighth, since every read then pays for it.
+func sealBlock(out, plain []byte, seed uint32, try bool) (_ []byte, compressed bool) {
 	start := len(out)
-	room := s2.MaxEncodedLen(len(plain))
-	out = slices.Grow(out, room)[:start+room]
-	if packed := s2.Encode(out[start:], plain); len(packed) <= len(plain)-len(plain)/8 {
-		out = append(out[:start+len(packed)], compressedS2)
-	} else {
-		out = append(append(out[:start], plain...), uncompressed)
+	if try {
+		room := s2.MaxEncodedLen(len(plain))
+		out = slices.Grow(out, room)
+		if packed := s2.Encode(out[start:start+room], plain); len(packed) <= len(plain)-len(plain)/8 {
+			return logfile.Seal(append(out[:start+len(packed)], compressedS2), start, seed), true
+		}
 	}
-	return logfile.Seal(out, start, seed)
+	return logfile.Seal(append(append(out, plain...), uncompressed), start, seed), false
 }
 
 // unseal checks a block, and returns the bytes of its entries.

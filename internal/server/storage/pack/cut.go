@@ -18,11 +18,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -110,50 +110,44 @@ func checkStretches(stretches []record.Stretch) error {
 	return nil
 }
 
-// paced yields the entries with their indexes, and calls rest now and then.
-func paced(entries []record.Entry, rest func()) iter.Seq2[int, record.Entry] {
-	return func(yield func(int, record.Entry) bool) {
-		for i, e := range entries {
-			if i%entriesPerRest == 0 {
-				rest()
-			}
-			if !yield(i, e) {
-				return
-			}
-		}
-	}
+// A cut is far larger than the processor's cache, so each walk over it asks for the record that is lookAhead steps on.
+const lookAhead = 8
+
+// A digester works out Contents.Digest.
+type digester struct {
+	hash *xxhash.Digest
+	head [3 * 8]byte
 }
 
-func digest(entries []record.Entry, rest func()) uint64 {
-	h := xxhash.New()
-	var head [3 * 8]byte
-	for _, e := range paced(entries, rest) {
-		_, _ = h.Write(le.AppendUint64(le.AppendUint64(le.AppendUint64(head[:0], uint64(e.Epoch)), uint64(e.Offset)), uint64(len(e.Record))))
-		_, _ = h.Write(e.Record) // A hash never fails.
+func (d *digester) add(e record.Entry) {
+	_, _ = d.hash.Write(le.AppendUint64(le.AppendUint64(le.AppendUint64(d.head[:0], uint64(e.Epoch)), uint64(e.Offset)), uint64(len(e.Record))))
+	_, _ = d.hash.Write(e.Record) // A hash never fails.
+}
+
+func digest(entries []record.Entry) uint64 {
+	d := digester{hash: xxhash.New()}
+	for _, e := range entries {
+		d.add(e)
 	}
-	return h.Sum64()
+	return d.hash.Sum64()
 }
 
 // A Cut is some of a shard's records, sorted and ready to be written.
 type Cut struct {
 	Contents
 	entries []record.Entry
-	// groups is in order of name.
-	groups []group
-	// next has, for each entry, the index of the next with its name.
-	next []int32
-	rest func()
+	// names has the stored names, in the order in which they first appear.
+	names [][]byte
+	// order has the entries in the order of the pack.
+	order []placed
+	rest  func()
 }
 
 // entriesPerRest is how many entries a Cut works on between calls of its rest.
 const entriesPerRest = 256
 
-// A group is the entries with one stored name.
-type group struct {
-	name        []byte
-	first, last int32
-	count       int
-}
+// A placed entry is an index into a Cut's entries, and one into its names.
+type placed struct{ entry, name int32 }
 
 // NewCut sorts entries, which must be in order of offset and within the stretches. It keeps them, and doesn't modify them.
 func NewCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry) (*Cut, error) {
@@ -165,36 +159,74 @@ func NewPacedCut(shard record.ShardID, stretches []record.Stretch, entries []rec
 	if err := checkStretches(stretches); err != nil {
 		return nil, fmt.Errorf("a cut of shard %d: %w", shard, err)
 	}
-	c := &Cut{entries: entries, next: make([]int32, len(entries)), rest: rest}
-	c.Contents = Contents{Shard: shard, Stretches: stretches, Records: len(entries), Digest: digest(entries, rest)}
-	// A cut has far fewer names than records, so only the names are sorted.
-	byName := map[string]int{}
+	c := &Cut{Contents: Contents{Shard: shard, Stretches: stretches, Records: len(entries)}, entries: entries, rest: rest}
+	d := digester{hash: xxhash.New()}
+	byName, nameOf := map[string]int32{}, make([]int32, len(entries))
 	var name []byte
-	for i, e := range paced(entries, rest) {
-		if s, ok := c.stretchAt(e.Offset); !ok || s.Epoch != e.Epoch || i > 0 && e.Offset <= entries[i-1].Offset {
+	for i, e := range entries {
+		if i%entriesPerRest == 0 {
+			rest()
+		}
+		prefetch.Slice(entries[min(i+lookAhead, len(entries)-1)].Record)
+		for len(stretches) > 1 && stretches[0].Range.To <= e.Offset {
+			stretches = stretches[1:]
+		}
+		if s := stretches[0]; e.Offset < s.Range.From || e.Offset >= s.Range.To || s.Epoch != e.Epoch || i > 0 && e.Offset <= entries[i-1].Offset {
 			return nil, fmt.Errorf("a cut of shard %d: offset %d of epoch %d is out of order, or in none of its stretches", shard, e.Offset, e.Epoch)
 		}
+		d.add(e)
 		c.Bytes += len(e.Record)
 		name = append(append(name[:0], classOf(e.Record)), e.Record.Name()...)
-		if known, ok := byName[string(name)]; ok {
-			g := &c.groups[known]
-			c.next[g.last], g.last, g.count = int32(i), int32(i), g.count+1
-		} else {
-			byName[string(name)] = len(c.groups)
-			c.groups = append(c.groups, group{bytes.Clone(name), int32(i), int32(i), 1})
+		known, ok := byName[string(name)]
+		if !ok {
+			known = int32(len(c.names))
+			byName[string(name)] = known
+			c.names = append(c.names, bytes.Clone(name))
 		}
+		nameOf[i] = known
 	}
-	slices.SortFunc(c.groups, func(a, b group) int { return bytes.Compare(a.name, b.name) })
+	c.Digest = d.hash.Sum64()
+	c.order = orderByName(c.names, nameOf)
 	return c, nil
+}
+
+// orderByName is a counting sort, since a cut has far fewer names than records. nameOf has an index into names for each entry.
+func orderByName(names [][]byte, nameOf []int32) []placed {
+	sorted, next := make([]int32, len(names)), make([]int32, len(names))
+	for i := range sorted {
+		sorted[i] = int32(i)
+	}
+	slices.SortFunc(sorted, func(a, b int32) int { return bytes.Compare(names[a], names[b]) })
+	for _, name := range nameOf {
+		next[name]++
+	}
+	var start int32
+	for _, name := range sorted {
+		count := next[name]
+		next[name] = start
+		start += count
+	}
+	order := make([]placed, len(nameOf))
+	for i, name := range nameOf {
+		order[next[name]] = placed{int32(i), name}
+		next[name]++
+	}
+	return order
+}
+
+// at returns the pack's i-th entry and its stored name, and asks for the memory of those that follow.
+func (c *Cut) at(i int) (name []byte, e record.Entry) {
+	last := len(c.order) - 1
+	prefetch.Value(&c.entries[c.order[min(i+2*lookAhead, last)].entry])
+	prefetch.Slice(c.entries[c.order[min(i+lookAhead, last)].entry].Record)
+	return c.names[c.order[i].name], c.entries[c.order[i].entry]
 }
 
 // sorted yields the entries with their stored names, in the order of the pack.
 func (c *Cut) sorted(yield func([]byte, record.Entry) bool) {
-	for _, g := range c.groups {
-		for n, i := 0, g.first; n < g.count; n, i = n+1, c.next[i] {
-			if !yield(g.name, c.entries[i]) {
-				return
-			}
+	for i := range c.order {
+		if !yield(c.at(i)) {
+			return
 		}
 	}
 }
@@ -216,26 +248,22 @@ func (c *Cut) Verify(p *Pack, table io.Writer) error {
 	if p.Shard != c.Shard || !slices.Equal(p.Stretches, c.Stretches) {
 		return differs
 	}
-	groups, left, seen := c.groups, group{}, 0
+	seen := 0
 	err := p.writeTable(table, tableLayout, func(stored entry) error {
+		if seen == len(c.order) {
+			return differs
+		}
+		name, e := c.at(seen)
 		if seen++; seen%entriesPerRest == 0 {
 			c.rest()
 		}
-		if left.count == 0 && len(groups) > 0 {
-			left, groups = groups[0], groups[1:]
-		}
-		if left.count == 0 {
-			return differs
-		}
-		e := c.entries[left.first]
 		rest, ok := bytes.CutPrefix(stored.value, e.Record[:1])
-		if !ok || stored.compare(key{left.name, e.Offset}) != 0 || !bytes.Equal(rest, e.Record[1+len(left.name):]) {
+		if !ok || stored.compare(key{name, e.Offset}) != 0 || !bytes.Equal(rest, e.Record[1+len(name):]) {
 			return differs
 		}
-		left.first, left.count = c.next[left.first], left.count-1
 		return nil
 	})
-	if err == nil && (left.count > 0 || len(groups) > 0) {
+	if err == nil && seen < len(c.order) {
 		return differs
 	}
 	return err

@@ -29,7 +29,8 @@ func FuzzBlock(f *testing.F) {
 		for _, e := range entries {
 			rebuilt.add(e.key, e.value, nil)
 		}
-		again := must(new(blockReader).decode(must(new(blockReader).unseal(sealBlock(nil, rebuilt.bytes, 7), 7))))
+		sealed, _ := sealBlock(nil, rebuilt.bytes, 7, true)
+		again := must(new(blockReader).decode(must(new(blockReader).unseal(sealed, 7))))
 		if !slices.EqualFunc(entries, again, func(a, b entry) bool { return a.compare(b.key) == 0 && bytes.Equal(a.value, b.value) }) {
 			t.Fatalf("%v came back as %v", entries, again)
 		}

@@ -246,7 +246,7 @@ func (p *Pack) readAll() ([]record.Entry, error) {
 // With OpenPack, that covers every byte.
 func (p *Pack) Check() error {
 	entries, err := p.readAll()
-	if err == nil && (len(entries) != p.Records || digest(entries, func() {}) != p.Digest) {
+	if err == nil && (len(entries) != p.Records || digest(entries) != p.Digest) {
 		return damaged("its records are not those that it describes")
 	}
 	return err

@@ -375,7 +375,7 @@ func TestTheFilesOfFormat1StayReadable(t *testing.T) {
 	}
 	p, table := must(openPack(must(os.ReadFile("testdata/format1.pack")))), must(openTable(must(os.ReadFile("testdata/format1.table"))))
 	entries := must(p.Entries())
-	if got := fmt.Sprintf("%d records, digest %x", len(entries), digest(entries, func() {})); got != "81 records, digest 60bd40d12b77e13c" {
+	if got := fmt.Sprintf("%d records, digest %x", len(entries), digest(entries)); got != "81 records, digest 60bd40d12b77e13c" {
 		t.Errorf("the pack has %s", got)
 	}
 	for _, name := range awkwardNames {

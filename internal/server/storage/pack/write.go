@@ -66,6 +66,8 @@ type fileWriter struct {
 	// out is what follows the written bytes.
 	out     []byte
 	written int64
+	// misses counts the blocks in a row that did not compress, and skips how many more are not tried.
+	misses, skips int
 }
 
 // add takes the next entry, whose value is head and then tail.
@@ -91,10 +93,24 @@ func (w *fileWriter) endBlock() {
 	}
 }
 
-// seal adds a block to the file, and returns its size there.
+// mostSkips is how many blocks in a row may go untried.
+const mostSkips = 7
+
+// seal adds a block to the file, and returns its size there. Trying to compress takes longer than all the rest, and is
+// wasted on payloads that are encrypted or compressed already. So after each miss it leaves more blocks untried.
 func (w *fileWriter) seal(plain []byte) int {
-	start := len(w.out)
-	w.out = sealBlock(w.out, plain, seedAt(w.salt, w.written+int64(start)))
+	start, try := len(w.out), w.skips == 0
+	var compressed bool
+	w.out, compressed = sealBlock(w.out, plain, seedAt(w.salt, w.written+int64(start)), try)
+	switch {
+	case compressed:
+		w.misses = 0
+	case try:
+		w.skips = min(w.misses, mostSkips)
+		w.misses++
+	default:
+		w.skips--
+	}
 	return len(w.out) - start
 }
 
