@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	// batchBytes bounds a batch, and so what one flipped bit can cost, unless a
 	// single run is larger.
 	batchBytes = 1 << 20
+	// keptBatchBytes is the largest batch whose buffer is used again.
+	keptBatchBytes = 2 * batchBytes
 	// A file is also full once it has extraSpans beyond one for each of its shards. Until
 	// its sidecar is saved a span takes ten times the memory, and a quiet node whose
 	// epochs are short could put half a million in one file.
@@ -140,6 +143,7 @@ func (a *appender) commit(runs []record.Run) {
 		runs, a.synced = runs[n:], a.synced+uint64(n)
 		a.release()
 		if a.log.closeIfFull(&a.log.live) {
+			a.log.spares.want(time.Now().Add(a.log.spareFor))
 			a.janitor.notify()
 		}
 	}
@@ -218,12 +222,17 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 	f := h.active.Load()
 	batch := logfile.Encode(h.buf, f.salt, f.index.End, runs)
 	h.grown = f.index.Add(batch, h.grown[:0])
-	if len(batch.Bytes) <= 2*batchBytes {
+	if len(batch.Bytes) <= keptBatchBytes {
 		h.buf = batch.Bytes
 	}
 
 	began := time.Now()
-	_, err := h.output.Write(batch.Bytes)
+	var err error
+	if f.recycledBytes > 0 {
+		err = h.overwrite(batch.Bytes, batch.Pos)
+	} else {
+		_, err = h.output.Write(batch.Bytes)
+	}
 	if err == nil {
 		err = h.output.SyncData()
 	}
@@ -245,8 +254,9 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 
 func (l *recordLog) startFile(h *head, number uint64) (err error) {
 	f := newFile(fileID{number, rand.Uint64()})
-	f.created, f.backfilled, f.index = time.Now(), h == &l.backfill, new(logfile.Index)
-	if h.output, err = l.patientFS.Create(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err != nil {
+	f.created, f.backfilled, f.index = time.Now(), h == &l.backfill, cmp.Or(h.nextIndex, new(logfile.Index))
+	h.nextIndex = nil
+	if h.output, err = l.openNew(h, f); err != nil {
 		return err
 	}
 	h.active.Store(f)
@@ -275,12 +285,25 @@ func (l *recordLog) closeIfActive(f *file) {
 	}
 }
 
+// closeUnlessBusy is closeIfActive for the janitor, which tries again at its next tick.
+func (l *recordLog) closeUnlessBusy(h *head, f *file) {
+	if h.writing.TryLock() {
+		l.closeLocked(h, f)
+		h.writing.Unlock()
+	}
+}
+
 // closeLocked closes f if it is still the active file of h, whose lock the caller holds.
 func (l *recordLog) closeLocked(h *head, f *file) {
-	if h.active.CompareAndSwap(f, nil) {
-		if err := h.output.Close(); err != nil {
-			l.fail(err)
-		}
+	if f == nil || h.active.Load() != f {
+		return
+	}
+	if f.index.End >= h.fileBytes {
+		h.nextIndex = f.index.Next()
+	}
+	h.active.Store(nil)
+	if err := h.output.Close(); err != nil {
+		l.fail(err)
 	}
 }
 

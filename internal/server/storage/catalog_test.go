@@ -23,7 +23,7 @@ func (m *machine) appendEpochs(epochs int) {
 			m.await(m.store.Sync)
 		}
 	}
-	m.store.records.saveSidecars()
+	m.store.records.finishFiles()
 }
 
 func liveHeap() float64 {

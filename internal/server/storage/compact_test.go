@@ -343,7 +343,7 @@ func TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom(t *testing.T) {
 	m.store.space.setFull(true)
 	log.reindex(log.catalog.list()[0], 0, errLogMissing)
 	m.store.space.setFull(false)
-	log.saveSidecars()
+	log.finishFiles()
 
 	if log.drop([]disk.Floor{{Epoch: 1, Offset: 1}}); len(m.files(logDir, logSuffix)) == 0 {
 		t.Fatal("the file is gone, with a retained record that could not be read")

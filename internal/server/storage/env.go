@@ -15,6 +15,7 @@ import (
 // env is what the parts of a Store share.
 type env struct {
 	tuning
+	maxBytes uint64
 	// A write to dir fails if the disk has no room for it. One to patientFS waits.
 	dir directory
 	// earlier has the directories of which dir is the successor, if any (orphans.go).

@@ -62,7 +62,8 @@ func (s *Store) walk() (busy bool) {
 			time.AfterFunc(time.Until(s.records.compactAt), s.janitorWake.notify)
 		}
 	}
-	s.records.saveSidecars()
+	s.records.limitSpares()
+	s.records.finishFiles()
 	s.measure()
 	return busy
 }
@@ -75,7 +76,7 @@ func (s *Store) measure() {
 	nearLimit := s.maxBytes > 0 && logBytes > s.maxBytes-s.maxBytes/8
 	beyondLimit := s.maxBytes > 0 && logBytes-logBytes/9 > s.maxBytes
 	s.space.update(disk.Usage{
-		Bytes: logBytes + checkpointBytes, Limit: s.maxBytes, LogBytes: logBytes, NearLimit: nearLimit, BeyondLimit: beyondLimit,
+		Bytes: logBytes + checkpointBytes + s.records.spareBytes(), Limit: s.maxBytes, LogBytes: logBytes, NearLimit: nearLimit, BeyondLimit: beyondLimit,
 		Keeps: keeps, Excess: excess,
 	})
 }
@@ -103,10 +104,8 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 			continue
 		}
 		due := l.catalog.anySpan(f, expiring) && (time.Since(f.created) >= l.minFileAge || !l.catalog.anySpan(f, retained))
-		// A head that is busy is tried again at the next tick.
-		if due && h.writing.TryLock() {
-			l.closeLocked(h, f)
-			h.writing.Unlock()
+		if due {
+			l.closeUnlessBusy(h, f)
 		}
 	}
 
@@ -154,10 +153,11 @@ func (l *recordLog) mayDeletePacked(f *file) bool {
 	return true
 }
 
-// delete removes a closed file. It needn't be synced: a file that comes back
-// after a crash holds true records, and goes again.
+// delete removes a closed file, or makes it a spare. It needn't be synced: a file that
+// comes back after a crash holds true records, and goes again.
 func (l *recordLog) delete(f *file, gently bool) error {
-	f.deleted, f.index = true, nil
+	recycle := l.isWorthRecycling(f)
+	f.deleted, f.hasTail, f.index = true, false, nil
 	l.note.delete(fileKey(f.fileID))
 	l.catalog.removeFile(f)
 	// Closing before the removal leaves the slow freeing of blocks to this
@@ -168,12 +168,21 @@ func (l *recordLog) delete(f *file, gently bool) error {
 	if err := l.dir.remove(f.sidecarName); err != nil {
 		return err
 	}
+	if recycle {
+		if renamed, err := l.makeSpare(f); renamed {
+			return err
+		}
+	}
+	return l.removeLogFile(f.logName, gently)
+}
+
+func (l *recordLog) removeLogFile(name string, gently bool) error {
 	if gently {
-		if held, err := l.dir.fs.OpenReadWrite(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err == nil {
+		if held, err := l.dir.fs.OpenReadWrite(l.dir.join(name), vfs.WriteCategoryUnspecified); err == nil {
 			defer l.shrinkAndClose(held)
 		}
 	}
-	return l.dir.remove(f.logName)
+	return l.dir.remove(name)
 }
 
 // shrinkAndClose frees a removed file's blocks a few at a time. Freeing them all at

@@ -47,6 +47,8 @@ type file struct {
 	created time.Time
 	// backfilled is set if this boot began the file for repair.
 	backfilled bool
+	// recycledBytes is the size of the spare in which this boot began the file, or 0 (recycle.go).
+	recycledBytes int64
 	// believed is set if load took the sidecar at its word, and saw no reason to doubt it.
 	believed bool
 	// checkedAt is when the file was begun, or when the last whole read of it from the device began.
@@ -62,6 +64,8 @@ type file struct {
 	// generation counts the times that the file's spans were found wrong.
 	generation int
 	deleted    bool
+	// hasTail is set while the file may have bytes beyond its last good batch.
+	hasTail bool
 	// ends has each shard's last epoch and end in the file, from before it was found damaged. It may be nil.
 	ends []logfile.End
 }
@@ -86,6 +90,8 @@ type head struct {
 	output  vfs.File
 	buf     []byte
 	grown   []int
+	// nextIndex is for the next file, if the last was full.
+	nextIndex *logfile.Index
 }
 
 // recordLog is the files of the log. Its locks are taken in this order:
@@ -96,6 +102,7 @@ type recordLog struct {
 	catalog catalog
 	handles handles
 	doubted doubted
+	spares  spareFiles
 	// packs has the older records, which have been moved out of the files.
 	packs *packs
 	// floors is what Drop was last given.
@@ -200,7 +207,7 @@ func (l *recordLog) load(f *file) error {
 		if f.believed = l.hasStamp(f, l.stampFor(f)); !f.believed {
 			defer l.doubted.add(f)
 		}
-		f.ends = sum.Ends
+		f.ends, f.hasTail = sum.Ends, size > sum.End
 		l.catalog.replace(f, sum, size)
 		return nil
 	}
@@ -211,6 +218,7 @@ func (l *recordLog) load(f *file) error {
 	if err := l.checkDevice(scanErr); err != nil {
 		return err
 	}
+	f.hasTail = size > index.End
 	save := func() error { return l.saveSidecar(f, index, size) }
 	// After a crash, a missing sidecar and a torn last batch are to be expected.
 	switch {
@@ -263,17 +271,15 @@ func (l *recordLog) useIndex(f *file, unsaved *logfile.Index, sum logfile.Summar
 	f.index = unsaved
 }
 
-// saveSidecars saves the index of each closed file that has it in memory.
-func (l *recordLog) saveSidecars() {
+// finishFiles cuts each closed file's tail off, and saves its index if that is in memory.
+func (l *recordLog) finishFiles() {
 	for _, f := range l.catalog.list() {
-		if l.space.isFull() {
-			return
-		}
 		if l.isActive(f) {
 			continue
 		}
 		f.work.Lock()
-		if f.index != nil && !l.dir.isBroken(f.sidecarName) {
+		l.cutTail(f)
+		if f.index != nil && !l.space.isFull() && !l.dir.isBroken(f.sidecarName) {
 			var logBytes int64 // More than the index has, if the file's end is damaged.
 			l.catalog.inspect(f, func(c *contents) { logBytes = c.size })
 			l.attempt(func() error { return l.saveSidecar(f, f.index, logBytes) })
@@ -352,7 +358,8 @@ func (l *recordLog) close() {
 	for _, h := range l.heads() {
 		l.closeIfActive(h.active.Load())
 	}
-	l.saveSidecars()
+	l.removeSpares()
+	l.finishFiles()
 	l.packs.close()
 	l.handles.close()
 }

@@ -147,3 +147,14 @@ func (f *ballastFile) Write(p []byte) (int, error) {
 	})
 	return written, err
 }
+
+// WriteAt can find no room even where it overwrites, if the file shares its blocks with a copy.
+func (f *ballastFile) WriteAt(p []byte, pos int64) (int, error) {
+	written := 0
+	err := f.fs.retry(func() error {
+		n, err := f.File.WriteAt(p[written:], pos+int64(written))
+		written += n
+		return err
+	})
+	return written, err
+}

@@ -12,6 +12,7 @@
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
+//	log/N-SALT.free.tmp     a spare: a log file that waits to be used again (recycle.go)
 //	log/marker, log-has-marker
 //	                        show that log/ has not been emptied (marker.go)
 //	packs/N/ID-SHARD-T.pack older records of one shard, sorted by stream (packs.go)
@@ -97,6 +98,9 @@ type Options struct {
 // tuning holds the sizes and times that tests shrink.
 type tuning struct {
 	fileBytes int64
+	// Up to mostSpares files wait to be used again, each for up to spareFor.
+	mostSpares int
+	spareFor   time.Duration
 	// gatherBytes is how much a rewrite reads before it takes no more files.
 	gatherBytes int64
 	// minFileAge keeps Drop from cutting the log into tiny files.
@@ -143,6 +147,9 @@ var defaultTuning = tuning{
 
 	startCheckBytes: 256 << 20,
 
+	mostSpares: 20, // The most that a pass frees.
+	spareFor:   DefaultPackAfter,
+
 	packAfter:       DefaultPackAfter,
 	packAtBytes:     1 << 30,
 	keepInLog:       5 * time.Second,
@@ -157,7 +164,6 @@ type Store struct {
 	*env
 	lock           io.Closer
 	lockedDir      string
-	maxBytes       uint64
 	identity       *identity
 	records        *recordLog
 	checkpoints    *checkpoints
@@ -189,15 +195,17 @@ func open(o Options, t tuning) (*Store, error) {
 		t.passBytes = int64(min(uint64(t.passBytes), max(o.MaxBytes/16, 64<<10)))
 	}
 	t.packAfter = cmp.Or(o.PackAfter, t.packAfter)
-	s := &Store{lockedDir: o.Dir, maxBytes: o.MaxBytes, janitorWake: newSignal(), env: &env{
-		dir:     directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
-		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		stalls:  o.Stalls,
-		stamps:  o.Stamps,
-		tuning:  t,
-		post:    o.Post,
-		onFail:  o.Fail,
-		closing: make(chan struct{}),
+	t.spareFor = cmp.Or(o.PackAfter, t.spareFor)
+	s := &Store{lockedDir: o.Dir, janitorWake: newSignal(), env: &env{
+		dir:      directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
+		logger:   cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		stalls:   o.Stalls,
+		stamps:   o.Stamps,
+		tuning:   t,
+		maxBytes: o.MaxBytes,
+		post:     o.Post,
+		onFail:   o.Fail,
+		closing:  make(chan struct{}),
 	}}
 	s.space = newSpace(s.dir, s.logger, s.pauseForRoom)
 	waiting := &descriptorFS{FS: s.dir.fs, env: s.env, closeSpare: s.closeSpareFiles}

@@ -26,6 +26,7 @@ import (
 	"hash/crc32"
 	"math"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -76,7 +77,12 @@ func (b Batch) End() int64 { return b.Pos + int64(len(b.Bytes)) }
 func Encode(buf []byte, salt uint64, pos int64, runs []record.Run) Batch {
 	b := le.AppendUint64(buf[:0], salt)
 	b = le.AppendUint32(b, 0)
-	for _, run := range runs {
+	for i, run := range runs {
+		// Another core has just written the records. A busy node's runs have only one or two each.
+		const lookAhead = 4
+		if later := runs[min(i+lookAhead, len(runs)-1)].Records; len(later) > 0 {
+			prefetch.Slice(later[0])
+		}
 		b = binary.AppendUvarint(b, uint64(run.Shard))
 		b = binary.AppendUvarint(b, uint64(run.Epoch))
 		b = binary.AppendUvarint(b, uint64(run.First))

@@ -82,6 +82,18 @@ type Index struct {
 	latest map[Segment]int
 	// hints has, by shard, the last answer from latest. The map has left the CPU's cache by the next batch.
 	hints [256]int32
+	// expected has, by shard, the room that its next new span gets.
+	expected map[record.ShardID]int
+}
+
+// Next returns an empty Index for the file after x's. It expects each shard to have about as many records again,
+// since growing the spans step by step would make three times the garbage, and copy them while a batch waits.
+func (x *Index) Next() *Index {
+	next := &Index{expected: make(map[record.ShardID]int)}
+	for _, s := range x.Spans {
+		next.expected[s.Shard] += s.count() + s.count()/8
+	}
+	return next
 }
 
 // Add indexes the file's next batch. It appends to grown the place in Spans of
@@ -121,6 +133,7 @@ func (x *Index) spanEndingAt(segment Segment, offset record.Offset) int {
 		x.latest = make(map[Segment]int)
 	}
 	x.latest[segment], *hint = len(x.Spans), int32(len(x.Spans))
-	x.Spans = append(x.Spans, Span{Segment: segment, Range: record.Range{From: offset, To: offset}})
+	x.Spans = append(x.Spans, Span{Segment: segment, Range: record.Range{From: offset, To: offset}, slots: make([]slot, 0, x.expected[segment.Shard])})
+	delete(x.expected, segment.Shard)
 	return len(x.Spans) - 1
 }
