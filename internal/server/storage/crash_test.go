@@ -146,7 +146,7 @@ func TestPowerCutBeforeEveryWrite(t *testing.T) {
 			fs := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng})
 			before.floors = p.Load().floors
 			crashes = append(crashes, crash{&before, fs})
-			removed = removed || op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, logSuffix)
+			removed = removed || op.Kind == errorfs.OpRemove && (strings.HasSuffix(op.Path, logSuffix) || strings.HasSuffix(op.Path, freeSuffix))
 		}
 		return nil
 	})

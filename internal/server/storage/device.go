@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"io"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -22,8 +21,24 @@ const (
 	directBytes = 1 << 20
 )
 
-// spareBuffer is for the scrub, which would otherwise make a megabyte of garbage at each read.
-var spareBuffer atomic.Pointer[[directBytes]byte]
+// spareBuffers are for the scrub, the packer and the purger, which would otherwise make a megabyte of garbage at each read.
+var spareBuffers = make(chan *[directBytes]byte, 3)
+
+func takeBuffer() *[directBytes]byte {
+	select {
+	case buf := <-spareBuffers:
+		return buf
+	default:
+		return new([directBytes]byte)
+	}
+}
+
+func returnBuffer(buf *[directBytes]byte) {
+	select {
+	case spareBuffers <- buf:
+	default:
+	}
+}
 
 // deviceFS opens files whose ReadAt shows what the device has.
 type deviceFS struct{ vfs.FS }
@@ -61,11 +76,8 @@ func (f directFile) readBlocks(p []byte, pos int64) (done int, err error) {
 			return done, err
 		}
 	}
-	buf := spareBuffer.Swap(nil)
-	if buf == nil {
-		buf = new([directBytes]byte)
-	}
-	defer spareBuffer.Store(buf)
+	buf := takeBuffer()
+	defer returnBuffer(buf)
 	for done < len(p) && err == nil {
 		skip := int((pos + int64(done)) % blockBytes)
 		size := min((skip+len(p)-done+blockBytes-1)/blockBytes*blockBytes, directBytes)

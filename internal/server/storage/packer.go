@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -274,16 +273,16 @@ type cutter struct {
 	// The cut that is being gathered.
 	stretches []record.Stretch
 	bytes     int64
+	// sparedBy is a removal that is known to remove none of the entries, or nil.
+	sparedBy *record.Removal
 	cutBuffers
 }
 
 // cutBuffers are kept from one pack to the next, since fresh ones would be much of a busy node's garbage.
 type cutBuffers struct {
-	entries []record.Entry
-	arena   logfile.Arena
-	file    bytes.Buffer
-	reader  fileReader
-	usedAt  time.Time
+	entries, page []record.Entry
+	arena         logfile.Arena
+	usedAt        time.Time
 }
 
 // keepBuffersFor is longer than a busy node's packer waits between passes.
@@ -304,18 +303,31 @@ func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor d
 		}
 		q := record.Query{Shard: shard, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: int(min(gatherPageBytes, c.packBytes))}.In(s)
 		for q.Range.From < q.Range.To {
-			page := c.records.readFor(q, search{arena: &c.arena})
+			page := c.records.readFor(q, search{arena: &c.arena, entries: c.page})
+			c.page = page.Entries
 			if page.Next == q.Start() || c.pace.rest() != nil {
 				return false // The records were dropped or found damaged. The next pass sees what is left.
 			}
 			c.stretches = record.AppendStretch(c.stretches, record.Stretch{Epoch: s.Epoch, Range: record.Range{From: q.Start(), To: page.Next}})
-			c.entries, c.bytes = append(c.entries, page.Entries...), c.bytes+int64(page.Bytes+entryOverhead*len(page.Entries))
+			c.add(shard, page)
 			if q = q.Rest(page.Next); c.bytes >= c.packBytes && !c.finish(shard, floor) {
 				return false
 			}
 		}
 	}
 	return len(c.entries) == 0 || c.finish(shard, floor)
+}
+
+// add puts a page in the cut. While its records are in the processor's cache, it sees whether any must be left out.
+func (c *cutter) add(shard record.ShardID, page record.Page) {
+	if len(c.entries) == 0 {
+		c.sparedBy = c.records.packs.removalOf(shard)
+	}
+	if c.sparedBy != nil && slices.ContainsFunc(page.Entries, c.sparedBy.Removes) {
+		c.sparedBy = nil
+	}
+	c.entries = append(c.entries, page.Entries...)
+	c.bytes += int64(page.Bytes + entryOverhead*len(page.Entries))
 }
 
 // unionOf returns what any of some stretches has, in order.
@@ -335,8 +347,9 @@ func unionOf(stretches []record.Stretch) (union []record.Stretch) {
 
 func (c *cutter) reset() {
 	clear(c.entries)
+	clear(c.page[:cap(c.page)])
 	c.stretches, c.entries, c.bytes = nil, c.entries[:0], 0
-	c.file.Reset()
+	c.sparedBy = nil
 	c.arena.Reset()
 	c.usedAt = time.Now()
 }
@@ -351,7 +364,9 @@ func (c *cutter) finish(shard record.ShardID, floor disk.Floor) bool {
 	defer packs.cutting.Unlock()
 	c.pace.resume()
 	removal := packs.removalOf(shard)
-	c.entries = removal.Thin(c.entries)
+	if removal != c.sparedBy {
+		c.entries = removal.Thin(c.entries)
+	}
 	if !c.replace(shard, floor, removal, nil) {
 		return false
 	}
@@ -364,12 +379,7 @@ func (c *cutter) replace(shard record.ShardID, floor disk.Floor, removal *record
 	defer c.reset()
 	packs := c.records.packs
 	old = append(old, c.absorb(shard, floor, removal)...)
-	checked, err := c.encode(shard)
-	if err == nil {
-		checked.thinned = thinningBy(removal, checked.Range().From, checked.Range().To)
-		err = packs.store(checked, c.written, &c.pace)
-	}
-	if !packs.tolerate(err) {
+	if !packs.tolerate(c.store(shard, removal)) {
 		return false
 	}
 	packs.retire(old)
@@ -423,22 +433,21 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 	return info, ok
 }
 
-// encode puts the cut's pack in c.file. The log's copy is about to go, so it decodes every record again and compares it.
-func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
+// store makes the cut's pack. The log's copy is about to go, so it decodes every record again from what the device has, and compares it.
+func (c *cutter) store(shard record.ShardID, removal *record.Removal) error {
 	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, c.rest)
 	if err != nil {
-		return checkedPack{}, err
+		return err
 	}
-	if err := cut.WritePack(&pacedWriter{to: &c.file, pace: &c.pace}); err != nil {
-		return checkedPack{}, err
-	}
-	opened, err := pack.OpenPack(pack.Bytes(c.file.Bytes()), int64(c.file.Len()))
-	var table bytes.Buffer
-	if err == nil {
+	check := func(stored io.ReaderAt, size int64) ([]byte, error) {
+		opened, err := pack.OpenPack(pack.Streamed{ReaderAt: stored}, size)
+		if err != nil {
+			return nil, err
+		}
+		var table bytes.Buffer
 		err = cut.Verify(opened, &table)
+		return table.Bytes(), err
 	}
-	if err != nil {
-		return checkedPack{}, fmt.Errorf("%w: %w", errReadBack, err)
-	}
-	return checkedPack{Contents: cut.Contents, file: c.file.Bytes(), table: table.Bytes()}, nil
+	thinned := thinningBy(removal, cut.Range().From, cut.Range().To)
+	return c.records.packs.storeNew(newPack{Contents: cut.Contents, thinned: thinned, write: cut.WritePack, check: check}, c.written, &c.pace)
 }

@@ -35,6 +35,14 @@ func (p *packs) openFile(info packInfo) (*pack.Pack, error) {
 	return info.open(p.source(info.name()), int64(info.size))
 }
 
+// stream is openFile for one who reads all of the pack once.
+func (p *packs) stream(info packInfo) (*pack.Pack, error) {
+	if info.damaged {
+		return p.openFile(info)
+	}
+	return info.open(pack.Streamed{ReaderAt: p.source(info.name())}, int64(info.size))
+}
+
 // cached is openFile through the cache of open packs.
 func (p *packs) cached(info packInfo) (*pack.Pack, error) {
 	return p.cache.get(info.id, func() (*pack.Pack, error) { return p.openFile(info) })

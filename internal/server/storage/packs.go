@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 	"github.com/harborline/tideline/internal/server/storage/pack"
 )
 
@@ -303,32 +305,67 @@ var errReadBack = errors.New("a new pack did not read back as it was written")
 type checkedPack struct {
 	pack.Contents
 	file, table []byte
-	thinned     thinning
 }
 
-// store writes a pack, reads it back from the device, and publishes it.
+// store writes a pack that is in memory, reads it back from the device, and publishes it.
 func (p *packs) store(checked checkedPack, written uint64, pace *throttle) error {
+	return p.storeNew(newPack{
+		Contents: checked.Contents,
+		write: func(to io.Writer) error {
+			_, err := to.Write(checked.file)
+			return err
+		},
+		check: func(stored io.ReaderAt, _ int64) ([]byte, error) {
+			return checked.table, compare(stored, checked.file, pace)
+		},
+	}, written, pace)
+}
+
+// A newPack is one that has yet to be written.
+type newPack struct {
+	pack.Contents
+	thinned thinning
+	write   func(io.Writer) error
+	// check fails unless the file that the device has is right, and returns its table.
+	check func(stored io.ReaderAt, size int64) (table []byte, err error)
+}
+
+// storeNew writes a pack, reads it back from the device, and publishes it.
+func (p *packs) storeNew(fresh newPack, written uint64, pace *throttle) error {
 	if err := p.prepare(); err != nil {
 		return err
 	}
 	temp := fmt.Sprintf("%016x%s%s", rand.Uint64(), packSuffix, tempSuffix)
-	err := p.dir.writeLarge(temp, checked.file, pace)
+	size, err := p.dir.writePaced(temp, pace, fresh.write)
 	if err != nil {
 		return err
 	}
-	info := infoOf(checked.Contents, len(checked.file), written)
-	info.checkedAt, info.thinned = time.Since(p.opened), checked.thinned
-	if err = p.dir.onDevice().compare(temp, checked.file, pace); err != nil {
+	info := infoOf(fresh.Contents, int(size), written)
+	info.checkedAt, info.thinned = time.Since(p.opened), fresh.thinned
+	table, err := p.readBack(temp, size, fresh)
+	if err != nil {
 		err = fmt.Errorf("%w: %w", errReadBack, err)
 	} else {
 		p.work.Lock()
-		err = p.publish(p.dir.join(temp), info, checked.Stretches, checked.table)
+		err = p.publish(p.dir.join(temp), info, fresh.Stretches, table)
 		p.work.Unlock()
 	}
 	if err != nil {
 		return errors.Join(err, p.dir.remove(temp))
 	}
 	return nil
+}
+
+func (p *packs) readBack(name string, written int64, fresh newPack) (table []byte, err error) {
+	stored, size, err := p.dir.onDevice().open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	if size != written {
+		return nil, logfile.ErrDamaged
+	}
+	return fresh.check(stored, size)
 }
 
 // prepare makes the directories, and a manifest before the first pack, so that a missing one means damage.

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -222,8 +221,7 @@ func (c *cutter) readThinned(info packInfo, thinner *record.Thinner) (_ []record
 		return nil, false // What can't be read of it may be the last copy, and yet prove readable.
 	}
 	packs := c.records.packs
-	c.usedAt = time.Now()
-	opened, err := packs.load(info, packs.dir, &c.reader)
+	opened, err := packs.stream(info)
 	if err == nil {
 		err = opened.Thin(thinner, c.rest)
 	}

@@ -40,7 +40,7 @@ func (l *recordLog) read(q record.Query) record.Page { return l.readFor(q, searc
 func (l *recordLog) readFor(q record.Query, how search) record.Page {
 	attempts := make(map[string]int)
 	for {
-		page, job := record.Page{Next: q.Start()}, how
+		page, job := record.Page{Next: q.Start(), Entries: how.entries[:0]}, how
 		job.start, job.bounds = time.Now(), q.Range
 		bad := l.readSpans(q, &page, &job)
 		if bad == nil {
@@ -59,9 +59,10 @@ type search struct {
 	start time.Time
 	// bounds has all the offsets that it may ask about.
 	bounds record.Range
-	// arena is set for the packer's unfiltered reads, which take all of the log, so that they make no garbage.
-	arena  *logfile.Arena
-	lookUp lookUp
+	// arena and entries are room for the page. The packer's reads take all of the log, and must make no garbage.
+	arena   *logfile.Arena
+	entries []record.Entry
+	lookUp  lookUp
 }
 
 // skim implements disk.History's Skim. Damage stops it, and is left for the read that follows.

@@ -14,9 +14,9 @@ import (
 )
 
 // BenchmarkSteadyPacking gives one Store a node's share of Harborline's load in real time, with a sync each millisecond and
-// half a minute of retention. An operation is ten seconds, and each prints a line. Run it with -benchtime 60x for ten minutes.
+// a minute of retention. An operation is ten seconds, and each prints a line. Run it with -benchtime 60x for ten minutes.
 func BenchmarkSteadyPacking(b *testing.B) {
-	const period, retainedPeriods = 10 * time.Second, 3
+	const period, retainedPeriods = 10 * time.Second, 6
 	m := newMachine(b, onRealDisk, func(m *machine) { m.tuning = defaultTuning })
 	m.store.Drop(nil)
 	load := newSteadyLoad()
@@ -33,13 +33,15 @@ func BenchmarkSteadyPacking(b *testing.B) {
 		ends = append(ends, load.ends)
 		fmt.Printf("%5d %6.3f %13.2f %6.2f %6.2f %13.1f %12d %11d\n", 10*len(ends), cpu.Seconds()/period.Seconds(), ms(0.5), ms(0.99), ms(0.999),
 			float64(after.TotalAlloc-before.TotalAlloc)/1e6/period.Seconds(), m.store.unpackedBytes.Load()/1e6, m.store.Usage().LogBytes/1e6)
-		if len(ends) <= 2*retainedPeriods {
+		if len(ends) <= retainedPeriods {
 			continue
 		}
 		// Only stubs are left of what is older than the retention, and nothing of what is twice as old.
 		floors := make([]disk.Floor, shardsPerNode)
 		for shard := range floors {
-			floors[shard] = disk.Floor{Epoch: 1, Offset: ends[len(ends)-1-2*retainedPeriods][shard]}
+			if len(ends) > 2*retainedPeriods {
+				floors[shard] = disk.Floor{Epoch: 1, Offset: ends[len(ends)-1-2*retainedPeriods][shard]}
+			}
 			m.store.Remove(record.ShardID(shard), &record.Removal{Floors: record.Floors{{Offset: ends[len(ends)-1-retainedPeriods][shard]}}, EndOf: someRemoval.EndOf})
 		}
 		m.store.Drop(floors)

@@ -158,16 +158,8 @@ func (d directory) writeLarge(name string, contents []byte, pace *throttle) erro
 	return err
 }
 
-// compare fails unless a file has just these bytes.
-func (d directory) compare(name string, want []byte, pace *throttle) error {
-	f, size, err := d.open(name)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if size != int64(len(want)) {
-		return logfile.ErrDamaged
-	}
+// compare fails unless a file begins with these bytes.
+func compare(f io.ReaderAt, want []byte, pace *throttle) error {
 	reader := fileReaders.Get().(*fileReader)
 	defer fileReaders.Put(reader)
 	for at := 0; at < len(want); at += flushBytes {

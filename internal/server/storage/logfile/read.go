@@ -40,20 +40,32 @@ func Gather(r io.ReaderAt, dst []byte, pieces []Piece) error {
 }
 
 // An Arena is memory for records that are all dropped at one time. The zero Arena is ready to use.
-type Arena struct{ used []byte }
+type Arena struct {
+	// The first used chunks have records, and free is what is left of the last of those.
+	chunks [][]byte
+	used   int
+	free   []byte
+}
+
+const chunkBytes = 256 << 10
 
 // Reset lets the memory be used again.
-func (a *Arena) Reset() { a.used = a.used[:0] }
+func (a *Arena) Reset() { a.used, a.free = 0, nil }
 
 func (a *Arena) take(n int) []byte {
-	if a == nil {
+	if a == nil || n > chunkBytes {
 		return make([]byte, n)
 	}
-	if cap(a.used)-len(a.used) < n {
-		a.used = make([]byte, 0, max(n, 2*cap(a.used))) // Earlier records stay where they are.
+	if len(a.free) < n {
+		if a.used == len(a.chunks) {
+			a.chunks = append(a.chunks, make([]byte, chunkBytes))
+		}
+		a.free = a.chunks[a.used]
+		a.used++
 	}
-	a.used = a.used[:len(a.used)+n]
-	return a.used[len(a.used)-n:]
+	taken := a.free[:n:n]
+	a.free = a.free[n:]
+	return taken
 }
 
 // A Reader reads records through spans. It keeps buffers between calls, so a

@@ -121,6 +121,8 @@ func (r *blockReader) unseal(sealed []byte, seed uint32) ([]byte, error) {
 type blockReader struct {
 	entries      []entry
 	names, plain []byte
+	// run is for the sealed blocks of a Streamed source.
+	run []byte
 }
 
 // decode returns a block's entries, of which there is at least one. Their values are parts of b.

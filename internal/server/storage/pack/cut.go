@@ -235,7 +235,7 @@ func (c *Cut) sorted(yield func([]byte, record.Entry) bool) {
 func (c *Cut) WritePack(to io.Writer) error { return c.writePack(to, packLayout) }
 
 func (c *Cut) writePack(to io.Writer, l layout) error {
-	w := fileWriter{layout: l, to: to, salt: c.Digest}
+	w := fileWriter{layout: l, to: to, salt: c.Digest, out: make([]byte, 0, min(c.Bytes, writeBytes)+2*l.dataBytes)}
 	for name, e := range c.sorted {
 		w.add(key{name, e.Offset}, e.Record[:1], e.Record[1+len(name):])
 	}

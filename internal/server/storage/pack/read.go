@@ -36,7 +36,7 @@ func openFile(source io.ReaderAt, size int64, magic string, description any) (*f
 		return nil, damaged("it is too short")
 	}
 	f := &file{source: source}
-	tail, err := f.readAt(max(size-tailBytes, 0), size)
+	tail, err := f.readAt(max(size-tailBytes, 0), size, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func openFile(source io.ReaderAt, size int64, magic string, description any) (*f
 		return nil, damaged("its footer doesn't fit it")
 	}
 	if size-f.rootAt > int64(len(tail)) {
-		if tail, err = f.readAt(f.rootAt, size); err != nil {
+		if tail, err = f.readAt(f.rootAt, size, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -79,11 +79,18 @@ type Bytes []byte
 // ReadAt implements io.ReaderAt.
 func (b Bytes) ReadAt(p []byte, at int64) (int, error) { return bytes.NewReader(b).ReadAt(p, at) }
 
-func (f *file) readAt(from, to int64) ([]byte, error) {
+// Streamed is a source that is read once from end to end, and whose reads cost little. It is read in
+// pieces that fit in the processor's cache, into a buffer that is used again.
+type Streamed struct{ io.ReaderAt }
+
+const streamedBytes = 448 << 10
+
+// readAt uses buf if that is large enough.
+func (f *file) readAt(from, to int64, buf []byte) ([]byte, error) {
 	if all, ok := f.source.(Bytes); ok && to <= int64(len(all)) {
 		return all[from:to:to], nil
 	}
-	b := make([]byte, to-from)
+	b := slices.Grow(buf[:0], int(to-from))[:to-from]
 	n, err := f.source.ReadAt(b, from)
 	switch {
 	case n == len(b):
@@ -159,7 +166,7 @@ func (w walk) below(index []entry, level int, after *key) (more bool, err error)
 		}
 		at, err := w.placeOf(index[i])
 		if err == nil && !run.has(at) {
-			run, err = w.readRun(at, unread, level)
+			run, err = w.readRun(reader, at, unread, level)
 		}
 		if err != nil {
 			return false, err
@@ -225,7 +232,11 @@ func (r blockRun) has(p place) bool { return r.from <= p.from && p.to <= r.to }
 
 // readRun reads the next block, and those data blocks after it that the scan will want.
 // unread has the index entries of all that it may still want, that block's included.
-func (w walk) readRun(run place, unread []entry, level int) (blockRun, error) {
+func (w walk) readRun(reader *blockReader, run place, unread []entry, level int) (blockRun, error) {
+	_, streamed := w.source.(Streamed)
+	if streamed {
+		w.ahead = min(w.ahead, streamedBytes)
+	}
 	for n := 1; level == 1 && n < len(unread) && run.to-run.from < w.ahead; n++ {
 		i := n
 		if w.backward {
@@ -237,6 +248,11 @@ func (w walk) readRun(run place, unread []entry, level int) (blockRun, error) {
 		}
 		run = place{min(run.from, next.from), max(run.to, next.to)}
 	}
-	b, err := w.readAt(run.from, run.to)
+	var buf []byte
+	if streamed {
+		reader.run = slices.Grow(reader.run[:0], int(run.to-run.from))
+		buf = reader.run
+	}
+	b, err := w.readAt(run.from, run.to, buf)
 	return blockRun{run, b}, err
 }

@@ -93,18 +93,18 @@ func (w *fileWriter) endBlock() {
 	}
 }
 
-// mostSkips is how many blocks in a row may go untried.
-const mostSkips = 7
+// Up to mostSkips blocks in a row may go untried, but none below leastSkippedBytes, as a table's are.
+const mostSkips, leastSkippedBytes = 7, 8 << 10
 
 // seal adds a block to the file, and returns its size there. Trying to compress takes longer than all the rest, and is
 // wasted on payloads that are encrypted or compressed already. So after each miss it leaves more blocks untried.
 func (w *fileWriter) seal(plain []byte) int {
-	start, try := len(w.out), w.skips == 0
+	start, try := len(w.out), w.skips == 0 || len(plain) < leastSkippedBytes
 	var compressed bool
 	w.out, compressed = sealBlock(w.out, plain, seedAt(w.salt, w.written+int64(start)), try)
 	switch {
 	case compressed:
-		w.misses = 0
+		w.misses, w.skips = 0, 0
 	case try:
 		w.skips = min(w.misses, mostSkips)
 		w.misses++
