@@ -19,8 +19,6 @@ const (
 	// batchBytes bounds a batch, and so what one flipped bit can cost, unless a
 	// single run is larger.
 	batchBytes = 1 << 20
-	// keptBatchBytes is the largest batch whose buffer is used again.
-	keptBatchBytes = 2 * batchBytes
 	// A file is also full once it has extraSpans beyond one for each of its shards. Until
 	// its sidecar is saved a span takes ten times the memory, and a quiet node whose
 	// epochs are short could put half a million in one file.
@@ -222,17 +220,14 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 	f := h.active.Load()
 	batch := logfile.Encode(h.buf, f.salt, f.index.End, runs)
 	h.grown = f.index.Add(batch, h.grown[:0])
-	if len(batch.Bytes) <= keptBatchBytes {
-		h.buf = batch.Bytes
+	padded := l.padded(h, batch)
+	h.length = max(h.length, batch.Pos+int64(len(padded)))
+	if len(padded) <= 2*batchBytes {
+		h.buf = padded
 	}
 
 	began := time.Now()
-	var err error
-	if f.recycledBytes > 0 {
-		err = h.overwrite(batch.Bytes, batch.Pos)
-	} else {
-		_, err = h.output.Write(batch.Bytes)
-	}
+	_, err := h.output.WriteAt(padded, batch.Pos)
 	if err == nil {
 		err = h.output.SyncData()
 	}
@@ -259,6 +254,8 @@ func (l *recordLog) startFile(h *head, number uint64) (err error) {
 	if h.output, err = l.openNew(h, f); err != nil {
 		return err
 	}
+	f.hasTail = true
+	h.length = f.recycledBytes
 	h.active.Store(f)
 	l.catalog.addFile(f)
 	return l.dir.sync()

@@ -88,8 +88,10 @@ type head struct {
 	// room it may be held until some is freed, so the janitor never waits for it.
 	writing sync.Mutex
 	output  vfs.File
-	buf     []byte
-	grown   []int
+	// length is that of the active file, with its tail.
+	length int64
+	buf    []byte
+	grown  []int
 	// nextIndex is for the next file, if the last was full.
 	nextIndex *logfile.Index
 }

@@ -102,7 +102,7 @@ func (l *recordLog) spareBytes() uint64 {
 
 // isShortOfRoom reports whether the disk is tight, or the log with its spares is over its limit.
 func (l *recordLog) isShortOfRoom() bool {
-	return l.space.usage().Tight || l.maxBytes > 0 && l.sizeWith(l.catalog.list())+l.spareBytes() > l.maxBytes
+	return l.space.isTight() || l.maxBytes > 0 && l.sizeWith(l.catalog.list())+l.spareBytes() > l.maxBytes
 }
 
 // isWorthRecycling reports whether a closed file is full, and has never been found damaged. It needs f's work lock.
@@ -138,7 +138,7 @@ func (l *recordLog) openNew(h *head, f *file) (vfs.File, error) {
 		if spare, ok := l.spares.takeNewest(); ok {
 			output, err := l.patientFS.ReuseForWrite(l.dir.join(spare.name), path, vfs.WriteCategoryUnspecified)
 			if err == nil {
-				f.recycledBytes, f.hasTail = spare.size, true
+				f.recycledBytes = spare.size
 				return output, nil
 			}
 			if err := l.dir.remove(spare.name); err != nil {
@@ -147,18 +147,6 @@ func (l *recordLog) openNew(h *head, f *file) (vfs.File, error) {
 		}
 	}
 	return l.patientFS.Create(path, vfs.WriteCategoryUnspecified)
-}
-
-// overwrite puts a batch in a recycled file. It fills the last block with zeros, or the kernel
-// would first read that block from the device unless it was still in the page cache.
-func (h *head) overwrite(batch []byte, pos int64) error {
-	var zeros [blockBytes]byte
-	padded := append(batch, zeros[:-(pos+int64(len(batch)))&(blockBytes-1)]...)
-	if cap(padded) > cap(h.buf) && len(batch) <= keptBatchBytes {
-		h.buf = padded
-	}
-	_, err := h.output.WriteAt(padded, pos)
-	return err
 }
 
 // limitSpares deletes the spares that are old or in the way, and closes the active file if its tail is.

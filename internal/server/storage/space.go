@@ -59,6 +59,8 @@ func newSpace(dir directory, logger *slog.Logger, pause func() bool) *space {
 
 func (s *space) isFull() bool { return s.full.Load() }
 
+func (s *space) isTight() bool { return s.full.Load() || s.low.Load() || s.tight.Load() }
+
 func (s *space) usage() disk.Usage {
 	u := *s.measured.Load()
 	u.Full = s.full.Load()
