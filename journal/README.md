@@ -24,6 +24,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [A backup cuts every shard at one moment](backup-at-one-moment.md)
 - [Backup: copy the events, not the disks](backup.md)
+- [A backup reads ahead, in the command's own process](backups-that-keep-up.md)
 - [A node with a bad link loses its shards within a second](bad-links.md)
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
@@ -63,6 +64,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Links after a silent partition](links-after-a-partition.md)
 - [A lock is a queue in the registry, and a value is a saved cursor](locks-are-queues.md)
 - [Disks that fill, and runs that last](long-runs.md)
+- [Groups that run long tasks](long-tasks.md)
 - [Modelling a shard's recovery](modelling-recovery.md)
 - [Modelling the restart check](modelling-the-restart-check.md)
 - [A disk may start at a new address, and a whole cluster that does so is a new history](moving-disks.md)
@@ -102,6 +104,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Archives, lone disks and other shards all go through the ordinary restore](salvage.md)
 - [Scaling out](scaling-out.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
+- [Ready for a second failure](second-failure.md)
 - [Tenants are seen through the status, which a token that only monitors may read](seeing-tenants.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [One loop, which shares its applying by fork and join](several-loops.md)
