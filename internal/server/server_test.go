@@ -89,7 +89,7 @@ func TestANodeWhoseDiskHasNoRoomStopsWithoutAnError(t *testing.T) {
 	var full atomic.Bool
 	var refusals atomic.Int64
 	filling := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/log/") && strings.HasSuffix(op.Path, ".log") {
+		if full.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "/log/") && strings.HasSuffix(op.Path, ".log") {
 			refusals.Add(1)
 			return syscall.ENOSPC
 		}

@@ -146,7 +146,7 @@ func TestPowerCutBeforeEveryWrite(t *testing.T) {
 			fs := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng})
 			before.floors = p.Load().floors
 			crashes = append(crashes, crash{&before, fs})
-			removed = removed || op.Kind == errorfs.OpRemove && (strings.HasSuffix(op.Path, logSuffix) || strings.HasSuffix(op.Path, freeSuffix))
+			removed = removed || (op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpRename) && strings.HasSuffix(op.Path, logSuffix)
 		}
 		return nil
 	})
@@ -168,7 +168,7 @@ func TestFailureOfEveryWrite(t *testing.T) {
 		mem := vfs.NewCrashableMem()
 		m, p := freshMachine(t, mem, func(op errorfs.Op) error {
 			switch op.Kind {
-			case errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFileSync, errorfs.OpFileSyncData:
+			case errorfs.OpCreate, errorfs.OpRename, errorfs.OpReuseForWrite, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFileSync, errorfs.OpFileSyncData:
 				if writes.Add(1) == n {
 					return syscall.EIO
 				}

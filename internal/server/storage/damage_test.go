@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
 // A placedRun is a run that is a batch by itself.
@@ -22,6 +23,20 @@ type placedRun struct {
 	record.Run
 	path       string
 	start, end int
+}
+
+// place finds the batch of a run that has just been synced, in the newest file.
+func (m *machine) place(run record.Run) placedRun {
+	paths := m.files(logDir, logSuffix)
+	placed := placedRun{Run: run, path: paths[len(paths)-1]}
+	id, _ := parseFileName(m.fs.PathBase(placed.path), logSuffix)
+	contents := m.contents(placed.path)
+	logfile.Scan(bytes.NewReader(contents), int64(len(contents)), id.salt, func(b logfile.Batch) {
+		if placed.end == 0 && bytes.Contains(b.Bytes, run.Records[0]) {
+			placed.start, placed.end = int(b.Pos), int(b.End())
+		}
+	})
+	return placed
 }
 
 // fillPlaced writes runs that don't overlap, and notes where each went.
@@ -33,12 +48,7 @@ func fillPlaced(m *machine, n int) (runs []placedRun) {
 		}
 		m.store.Append(run)
 		m.await(m.store.Sync)
-		paths := m.files(logDir, logSuffix)
-		placed := placedRun{Run: run, path: paths[len(paths)-1]}
-		if placed.end = len(m.contents(placed.path)); i > 0 && runs[i-1].path == placed.path {
-			placed.start = runs[i-1].end
-		}
-		runs = append(runs, placed)
+		runs = append(runs, m.place(run))
 	}
 	m.eventually("closed files have sidecars", func() bool {
 		closed := len(m.files(logDir, logSuffix))
@@ -172,8 +182,8 @@ func TestOverlappingCopyIsUsed(t *testing.T) {
 	runs := fillPlaced(m, 30)
 	m.store.Append(runs[7].Run)
 	m.await(m.store.Sync)
-	active := m.files(logDir, logSuffix)[1]
-	m.flip(active, len(m.contents(active))-10)
+	copied := m.place(runs[7].Run)
+	m.flip(copied.path, copied.end-10)
 	disktest.CheckRun(t, m, runs[7].Run)
 	if m.store.Stats().Damage != 1 {
 		t.Fatal("the read didn't meet the damage")

@@ -67,6 +67,12 @@ func TestABadInodeAmongThePacksKeepsNoStoreFromWorking(t *testing.T) {
 			case "a table":
 				path = m.fs.PathJoin(packsDir, m.store.records.packs.tablesOf(0)[0].name)
 			}
+			// The damage is never mended here, so a file that a power cut has left with a tail stays (recycle.go).
+			hasTail := func(f *file) bool {
+				f.work.Lock()
+				defer f.work.Unlock()
+				return f.hasTail && f.created.IsZero()
+			}
 			m.stop()
 			m.wrap = func(fs vfs.FS) vfs.FS { return withBadTree(fs, m.root().join(path)) }
 			m.start()
@@ -76,7 +82,7 @@ func TestABadInodeAmongThePacksKeepsNoStoreFromWorking(t *testing.T) {
 			}
 			for range 2 {
 				log.Fill(t, m, 20)
-				m.awaitPacks()
+				m.awaitPacksBeside(hasTail)
 				log.Check(t, m, log.Runs)
 				m.PowerCut()
 			}
@@ -84,7 +90,7 @@ func TestABadInodeAmongThePacksKeepsNoStoreFromWorking(t *testing.T) {
 			m.PowerCut()
 			m.awaitStartCheck()
 			log.Fill(t, m, 20)
-			m.awaitPacks()
+			m.awaitPacksBeside(hasTail)
 			log.Check(t, m, log.Runs)
 		})
 	}

@@ -27,16 +27,28 @@ func withPacks(m *machine) {
 // awaitPacks waits until the log is empty, and the directory and the manifest have every pack.
 func (m *machine) awaitPacks() {
 	m.t.Helper()
+	m.awaitPacksBeside(func(*file) bool { return false })
+}
+
+// awaitPacksBeside is awaitPacks for a log that may keep some files, once they are packed.
+func (m *machine) awaitPacksBeside(stays func(*file) bool) {
+	m.t.Helper()
 	l := m.store.records
 	l.floors.CompareAndSwap(nil, new([]disk.Floor))
 	m.eventually("all is packed", func() bool {
 		// Reads go by the shards' lists, which keep a file's spans for a moment after the file has given them up.
-		settled := true
+		spans := 0
+		for _, f := range l.catalog.list() {
+			if stays(f) && !l.catalog.anySpan(f, l.needs(nil)) {
+				l.catalog.inspect(f, func(c *contents) { spans -= c.spans })
+			}
+		}
 		l.catalog.mu.Lock()
 		for _, list := range l.catalog.shards {
-			settled = settled && list.entries.len() == 0
+			spans += list.entries.len()
 		}
 		l.catalog.mu.Unlock()
+		settled := spans == 0
 		l.packs.work.Lock()
 		defer l.packs.work.Unlock()
 		for _, shard := range l.packs.shardIDs() {

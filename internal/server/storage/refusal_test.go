@@ -28,7 +28,7 @@ func (m *machine) wantSoundRaftLog(want string) {
 // needsRoom reports whether a full disk can refuse an operation.
 func needsRoom(op errorfs.Op) bool {
 	switch op.Kind {
-	case errorfs.OpCreate, errorfs.OpRename, errorfs.OpMkdirAll, errorfs.OpFileWrite:
+	case errorfs.OpCreate, errorfs.OpRename, errorfs.OpMkdirAll, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
 		return true
 	}
 	return false

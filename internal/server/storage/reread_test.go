@@ -188,7 +188,7 @@ func TestAFileThatIsDamagedTwiceIsNotJudgedByWhatTheFirstTimeLeft(t *testing.T) 
 	m.appendSynced(kilobyteAt(1, 0))
 	m.appendSynced(kilobyteAt(1, 1))
 	log, path := m.store.records, m.files(logDir, logSuffix)[0]
-	for generation, pos := range []int{len(m.contents(path)) - 100, 100} {
+	for generation, pos := range []int{int(m.store.Stats().WrittenBytes) - 100, 100} {
 		m.flip(path, pos)
 		log.reindex(log.catalog.list()[0], generation, errLogMissing)
 	}

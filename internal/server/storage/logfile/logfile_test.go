@@ -185,3 +185,51 @@ func FuzzSidecar(f *testing.F) {
 		}
 	})
 }
+
+// A new file overwrites an old one, and each bit of lost says whether a piece of it failed to reach the disk.
+func FuzzScanOfARecycledFile(f *testing.F) {
+	f.Add([]byte{9, 9, 9, 9}, []byte{9, 9}, uint64(0))
+	f.Add([]byte{200, 0, 31}, []byte{200, 0, 77, 5}, uint64(0b1010))
+	f.Fuzz(func(t *testing.T, oldSizes, newSizes []byte, lost uint64) {
+		const pieceBytes = 32
+		write := func(salt uint64, sizes []byte) (file []byte, batches []Batch) {
+			for i, size := range sizes {
+				r := record.New(record.Event, "a", record.Origin{}, false, make([]byte, size))
+				b := Encode(nil, salt, int64(len(file)), []record.Run{{First: record.Offset(i), Records: []record.Record{r}}})
+				file, batches = append(file, b.Bytes...), append(batches, b)
+			}
+			return file, batches
+		}
+		file, _ := write(salt^1<<40, oldSizes) // The checksums' seeds are the same, which is the worst case.
+		fresh, written := write(salt, newSizes)
+		file = append(file, make([]byte, max(len(fresh)-len(file), 0))...)
+		for i, b := range fresh {
+			if lost>>(i/pieceBytes%64)&1 == 0 {
+				file[i] = b
+			}
+		}
+		var found, want []int64
+		Scan(bytes.NewReader(file), int64(len(file)), salt, func(b Batch) { found = append(found, b.Pos) })
+		for _, b := range written {
+			if bytes.Equal(file[b.Pos:b.End()], b.Bytes) {
+				want = append(want, b.Pos)
+			}
+		}
+		if !slices.Equal(found, want) {
+			t.Fatalf("found batches at %v, and whole new ones are at %v", found, want)
+		}
+	})
+}
+
+func TestTheNextFilesIndexDoesNotGrow(t *testing.T) {
+	_, batches, last := build(slices.Repeat([]string{"a"}, 5000), 10)
+	next := last.Next()
+	next.Add(batches[0], nil)
+	first := &next.Spans[0].slots[0]
+	for _, b := range batches[1:] {
+		next.Add(b, nil)
+	}
+	if first != &next.Spans[0].slots[0] {
+		t.Error("as many records as the last file had made the index move")
+	}
+}
