@@ -102,6 +102,29 @@ func (f smallFile) Write(p []byte) (int, error) {
 	return n, err
 }
 
+// WriteAt takes room only for what lengthens the file.
+func (f smallFile) WriteAt(p []byte, pos int64) (int, error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	size := info.Size()
+	n, err := f.File.WriteAt(p[:min(int64(len(p)), size-pos+f.disk.free)], pos)
+	f.disk.free -= max(pos+int64(n)-size, 0)
+	if err == nil && n < len(p) {
+		f.disk.refusals++
+		err = syscall.ENOSPC
+	}
+	return n, err
+}
+
+func (d *smallDisk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.ReuseForWrite(old, name, category)
+	return smallFile{File: f, disk: d}, err
+}
+
 func TestAStoreOpensOnAFullDiskAndRunsRetention(t *testing.T) {
 	m, d := onSmallDisk(t)
 	m.await(func(done func()) { m.store.SaveRaft([]byte("map"), false, done) })
