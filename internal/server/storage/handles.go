@@ -104,9 +104,9 @@ func (h *handles) cool() {
 	}
 	h.mu.Unlock()
 	for name, f := range busy {
-		cached := f.mapped.Load().isCached(f.File)
+		absent, ok := f.mapped.Load().absent(f.File)
 		h.mu.Lock()
-		if !cached && h.open[name] == f {
+		if (!ok || len(absent) > 0) && h.open[name] == f {
 			h.evict(name)
 		}
 		f.unuse()

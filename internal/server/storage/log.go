@@ -22,6 +22,8 @@ const (
 	sidecarSuffix = ".idx"
 	// Before there were packs, groups of log files had filters of their names.
 	formerFilterSuffix = ".names"
+	// keptSidecarBytes is the largest sidecar whose buffer is used again.
+	keptSidecarBytes = 8 << 20
 )
 
 // A fileID is a log file's place in the log, and the salt of its checksums. The
@@ -105,6 +107,8 @@ type recordLog struct {
 	handles handles
 	doubted doubted
 	spares  spareFiles
+	// sidecarBuffer is nil while a sidecar is being saved.
+	sidecarBuffer atomic.Pointer[[]byte]
 	// packs has the older records, which have been moved out of the files.
 	packs *packs
 	// floors is what Drop was last given.
@@ -253,8 +257,12 @@ func (l *recordLog) scan(f *file) (*logfile.Index, int64, error) {
 // is no room for one, the index stays in memory until there is.
 func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) error {
 	if !l.space.isFull() && !l.dir.isBroken(f.sidecarName) {
-		b, sum := index.Sidecar(f.salt, f.ends...)
+		buf := cmp.Or(l.sidecarBuffer.Swap(nil), new([]byte))
+		b, sum := index.SidecarIn(*buf, f.salt, f.ends...)
 		err := l.dir.replace(f.sidecarName, b)
+		if len(b) <= keptSidecarBytes {
+			l.sidecarBuffer.Store(&b)
+		}
 		if err == nil {
 			l.setStamp(f, l.stampFor(f))
 			l.useIndex(f, nil, sum, logBytes)

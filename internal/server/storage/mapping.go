@@ -36,21 +36,20 @@ func mapIfCached(f vfs.File) *mapping {
 		return nil
 	}
 	m := &mapping{bytes}
-	if !m.isCached(f) {
+	if absent, ok := m.absent(f); !ok || !readIn(f, absent) {
 		m.close()
 		return nil
 	}
 	return m
 }
 
-// isCached reports whether all of the mapped file is in the page cache, once it has read in any few pages that are not.
-func (m *mapping) isCached(f vfs.File) bool {
+// absent returns the positions of the mapped file's pages that are not in the page cache.
+func (m *mapping) absent(f vfs.File) (pages []int64, ok bool) {
 	info, err := f.Stat()
 	if err != nil || info.Size() > int64(len(m.bytes)) {
-		return false
+		return nil, false
 	}
-	absent, ok := absentPages(m.bytes[:info.Size()])
-	return ok && readIn(f, absent)
+	return absentPages(m.bytes[:info.Size()])
 }
 
 // readIn brings a few pages into the page cache. Even a file that was just written

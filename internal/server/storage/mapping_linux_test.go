@@ -38,3 +38,23 @@ func TestDamageUnderAMapping(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileStaysMappedOnlyWhileItIsReadALot(t *testing.T) {
+	m := newMachine(t, onRealDisk, func(m *machine) { m.tuning.mapFor = time.Hour })
+	l, name := m.store.records, m.fs.PathBase(fillPlaced(m, 40)[0].path)
+	mappingAfter := func(reads int64) *mapping {
+		log := &lazyFile{handles: &l.handles, dir: l.dir, name: name}
+		defer log.release()
+		mapped, err := log.prepare(reads)
+		m.must(err)
+		return mapped
+	}
+	m.awaitWalk()
+	first := mappingAfter(m.tuning.mapAfter)
+	if l.handles.cool(); first == nil || mappingAfter(0) != first {
+		t.Fatal("a file that is read a lot was not kept mapped")
+	}
+	if l.handles.cool(); mappingAfter(0) != nil {
+		t.Fatal("an unread file stayed mapped")
+	}
+}

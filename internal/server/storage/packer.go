@@ -282,6 +282,7 @@ type cutter struct {
 type cutBuffers struct {
 	entries, page []record.Entry
 	arena         logfile.Arena
+	sorting       pack.Buffers
 	usedAt        time.Time
 }
 
@@ -435,7 +436,7 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 
 // store makes the cut's pack. The log's copy is about to go, so it decodes every record again from what the device has, and compares it.
 func (c *cutter) store(shard record.ShardID, removal *record.Removal) error {
-	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, c.rest)
+	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, &c.sorting, c.rest)
 	if err != nil {
 		return err
 	}

@@ -57,11 +57,16 @@ func summarySize(spans int64) int64 { return summaryBytes + spans*spanBytes + su
 
 // Sidecar encodes the index of the file with the given salt.
 func (x *Index) Sidecar(salt uint64, ends ...End) ([]byte, Summary) {
+	return x.SidecarIn(nil, salt, ends...)
+}
+
+// SidecarIn is Sidecar, reusing buf.
+func (x *Index) SidecarIn(buf []byte, salt uint64, ends ...End) ([]byte, Summary) {
 	rows := slices.Clip(x.Spans)
 	for _, end := range ends {
 		rows = append(rows, Span{Segment: end.Segment, Range: record.Range{From: end.Offset, To: end.Offset}})
 	}
-	b := le.AppendUint32(nil, uint32(len(rows)))
+	b := le.AppendUint32(buf[:0], uint32(len(rows)))
 	b = le.AppendUint64(b, uint64(x.End))
 	b = le.AppendUint64(b, uint64(x.Intact))
 	for _, s := range rows {

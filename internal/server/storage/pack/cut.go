@@ -138,9 +138,16 @@ type Cut struct {
 	entries []record.Entry
 	// names has the stored names, in the order in which they first appear.
 	names [][]byte
-	// order has the entries in the order of the pack.
-	order []placed
-	rest  func()
+	*Buffers
+	rest func()
+}
+
+// Buffers is the memory that a Cut works in, which can serve one Cut after another. The zero value is ready to use.
+type Buffers struct {
+	// nameOf has an index into the Cut's names for each entry, and order has the entries in the order of the pack.
+	nameOf     []int32
+	order      []placed
+	block, out []byte
 }
 
 // entriesPerRest is how many entries a Cut works on between calls of its rest.
@@ -151,17 +158,18 @@ type placed struct{ entry, name int32 }
 
 // NewCut sorts entries, which must be in order of offset and within the stretches. It keeps them, and doesn't modify them.
 func NewCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry) (*Cut, error) {
-	return NewPacedCut(shard, stretches, entries, func() {})
+	return NewPacedCut(shard, stretches, entries, new(Buffers), func() {})
 }
 
 // NewPacedCut is NewCut for work in the background. It and the Cut's methods call rest between small steps.
-func NewPacedCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry, rest func()) (*Cut, error) {
+func NewPacedCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry, buffers *Buffers, rest func()) (*Cut, error) {
 	if err := checkStretches(stretches); err != nil {
 		return nil, fmt.Errorf("a cut of shard %d: %w", shard, err)
 	}
-	c := &Cut{Contents: Contents{Shard: shard, Stretches: stretches, Records: len(entries)}, entries: entries, rest: rest}
+	c := &Cut{Contents: Contents{Shard: shard, Stretches: stretches, Records: len(entries)}, entries: entries, Buffers: buffers, rest: rest}
+	c.nameOf = slices.Grow(c.nameOf[:0], len(entries))
 	d := digester{hash: xxhash.New()}
-	byName, nameOf := map[string]int32{}, make([]int32, len(entries))
+	byName := map[string]int32{}
 	var name []byte
 	for i, e := range entries {
 		if i%entriesPerRest == 0 {
@@ -183,21 +191,21 @@ func NewPacedCut(shard record.ShardID, stretches []record.Stretch, entries []rec
 			byName[string(name)] = known
 			c.names = append(c.names, bytes.Clone(name))
 		}
-		nameOf[i] = known
+		c.nameOf = append(c.nameOf, known)
 	}
 	c.Digest = d.hash.Sum64()
-	c.order = orderByName(c.names, nameOf)
+	c.sort()
 	return c, nil
 }
 
-// orderByName is a counting sort, since a cut has far fewer names than records. nameOf has an index into names for each entry.
-func orderByName(names [][]byte, nameOf []int32) []placed {
-	sorted, next := make([]int32, len(names)), make([]int32, len(names))
+// sort sets c.order. It is a counting sort, since a cut has far fewer names than records.
+func (c *Cut) sort() {
+	sorted, next := make([]int32, len(c.names)), make([]int32, len(c.names))
 	for i := range sorted {
 		sorted[i] = int32(i)
 	}
-	slices.SortFunc(sorted, func(a, b int32) int { return bytes.Compare(names[a], names[b]) })
-	for _, name := range nameOf {
+	slices.SortFunc(sorted, func(a, b int32) int { return bytes.Compare(c.names[a], c.names[b]) })
+	for _, name := range c.nameOf {
 		next[name]++
 	}
 	var start int32
@@ -206,12 +214,11 @@ func orderByName(names [][]byte, nameOf []int32) []placed {
 		next[name] = start
 		start += count
 	}
-	order := make([]placed, len(nameOf))
-	for i, name := range nameOf {
-		order[next[name]] = placed{int32(i), name}
+	c.order = slices.Grow(c.order[:0], len(c.nameOf))[:len(c.nameOf)]
+	for i, name := range c.nameOf {
+		c.order[next[name]] = placed{int32(i), name}
 		next[name]++
 	}
-	return order
 }
 
 // at returns the pack's i-th entry and its stored name, and asks for the memory of those that follow.
@@ -235,7 +242,8 @@ func (c *Cut) sorted(yield func([]byte, record.Entry) bool) {
 func (c *Cut) WritePack(to io.Writer) error { return c.writePack(to, packLayout) }
 
 func (c *Cut) writePack(to io.Writer, l layout) error {
-	w := fileWriter{layout: l, to: to, salt: c.Digest, out: make([]byte, 0, min(c.Bytes, writeBytes)+2*l.dataBytes)}
+	w := fileWriter{layout: l, to: to, salt: c.Digest, block: blockBuilder{bytes: c.block[:0]}, out: c.out[:0]}
+	defer func() { c.block, c.out = w.block.bytes, w.out }()
 	for name, e := range c.sorted {
 		w.add(key{name, e.Offset}, e.Record[:1], e.Record[1+len(name):])
 	}

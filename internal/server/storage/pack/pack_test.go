@@ -451,3 +451,24 @@ func TestSalvageKeepsOnlyTrueAndWholeWrites(t *testing.T) {
 		t.Errorf("a damaged byte left %d of %d records on average", kept/len(file), c.Records)
 	}
 }
+
+func TestCompressionResumesAfterBlocksThatDoNotCompress(t *testing.T) {
+	const half, size = 2000, 1000
+	random := rand.NewChaCha8([32]byte{})
+	var entries []record.Entry
+	for i := range record.Offset(2 * half) {
+		data := make([]byte, size)
+		if i < half {
+			_, _ = random.Read(data)
+		}
+		entries = append(entries, record.Entry{Epoch: 1, Offset: i, Record: record.New(record.Event, "s", record.Origin{}, false, data)})
+	}
+	c := must(NewCut(0, []record.Stretch{{Epoch: 1, Range: record.Range{To: 2 * half}}}, entries))
+	file := written(c.writePack, packLayout)
+	if most := half*size*21/20 + (mostSkips+1)*packLayout.dataBytes; len(file) > most {
+		t.Errorf("the pack has %d bytes, want at most %d", len(file), most)
+	}
+	if err := c.Verify(must(OpenPack(Streamed{bytes.NewReader(file)}, int64(len(file)))), io.Discard); err != nil {
+		t.Error(err)
+	}
+}
