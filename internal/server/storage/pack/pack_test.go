@@ -375,7 +375,7 @@ func TestTheFilesOfFormat1StayReadable(t *testing.T) {
 	}
 	p, table := must(openPack(must(os.ReadFile("testdata/format1.pack")))), must(openTable(must(os.ReadFile("testdata/format1.table"))))
 	entries := must(p.Entries())
-	if got := fmt.Sprintf("%d records, digest %x", len(entries), digest(entries, func() {})); got != "81 records, digest 60bd40d12b77e13c" {
+	if got := fmt.Sprintf("%d records, digest %x", len(entries), digest(entries)); got != "81 records, digest 60bd40d12b77e13c" {
 		t.Errorf("the pack has %s", got)
 	}
 	for _, name := range awkwardNames {
@@ -449,5 +449,26 @@ func TestSalvageKeepsOnlyTrueAndWholeWrites(t *testing.T) {
 	}
 	if kept < len(file)*c.Records*8/10 {
 		t.Errorf("a damaged byte left %d of %d records on average", kept/len(file), c.Records)
+	}
+}
+
+func TestCompressionResumesAfterBlocksThatDoNotCompress(t *testing.T) {
+	const half, size = 2000, 1000
+	random := rand.NewChaCha8([32]byte{})
+	var entries []record.Entry
+	for i := range record.Offset(2 * half) {
+		data := make([]byte, size)
+		if i < half {
+			_, _ = random.Read(data)
+		}
+		entries = append(entries, record.Entry{Epoch: 1, Offset: i, Record: record.New(record.Event, "s", record.Origin{}, false, data)})
+	}
+	c := must(NewCut(0, []record.Stretch{{Epoch: 1, Range: record.Range{To: 2 * half}}}, entries))
+	file := written(c.writePack, packLayout)
+	if most := half*size*21/20 + (mostSkips+1)*packLayout.dataBytes; len(file) > most {
+		t.Errorf("the pack has %d bytes, want at most %d", len(file), most)
+	}
+	if err := c.Verify(must(OpenPack(Streamed{bytes.NewReader(file)}, int64(len(file)))), io.Discard); err != nil {
+		t.Error(err)
 	}
 }
