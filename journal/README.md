@@ -43,6 +43,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
 - [Finishing the archive](finishing-the-archive.md)
+- [Five replicas: tried, and not built](five-replicas.md)
 - [Appends wait in the clients, for credit that a node grants by the delay of replication](flow-control.md)
 - [Records, envelopes and clusters that can grow](formats-that-can-grow.md)
 - [Forwarding, in place of tunnels](forwarding.md)
