@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -91,9 +90,10 @@ func (p *packer) keepPace(pass passPace) {
 }
 
 func (s *Store) runPacker() {
-	p := &packer{Store: s, pace: throttle{env: s.env}}
+	p := &cutter{packer: &packer{Store: s, pace: throttle{env: s.env}}}
 	for rest := s.tick; s.sleep(rest) && s.failure() == nil; {
 		rest = s.tick
+		p.releaseIfIdle()
 		if floors := s.records.floors.Load(); floors != nil { // Until then, the janitor would delete no file.
 			p.closeOldFiles()
 			if files, frees := p.choose(*floors); len(files) > 0 && !p.pass(files, *floors, frees) {
@@ -222,12 +222,12 @@ func (l *recordLog) mayBeTrimmed(shard record.ShardID, e entry) bool {
 }
 
 // pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
-func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole bool) {
-	l, needed, pass := p.records, p.records.needs(floors), p.beginPass()
+func (c *cutter) pass(files []*file, floors []disk.Floor, frees bool) (whole bool) {
+	l, needed, pass := c.records, c.records.needs(floors), c.beginPass()
 	spans := make(map[record.ShardID][]record.Stretch)
 	for _, f := range files {
-		if f.created.IsZero() || pass.backlog > float64(2*p.passBytes) {
-			p.readIntoCache(f)
+		if f.created.IsZero() || pass.backlog > float64(2*c.passBytes) {
+			c.readIntoCache(f)
 		}
 		for shard, e := range l.catalog.spansOf(f) {
 			if needed(shard, e) {
@@ -242,12 +242,13 @@ func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole boo
 	if files[0].backfilled {
 		written = files[0].number // Repair goes backwards, so a file of its own begins with its newest records.
 	}
-	defer p.janitorWake.notify()
-	c, whole := cutter{packer: p, written: written}, true
+	defer c.janitorWake.notify()
+	c.written = written
+	whole = true
 	for _, shard := range slices.Sorted(maps.Keys(spans)) {
-		whole = (frees || !p.space.isFull()) && p.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
-		if p.keepPace(pass); frees && p.space.usage().Tight {
-			p.pace.share = mostPackShare
+		whole = (frees || !c.space.isFull()) && c.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
+		if c.keepPace(pass); frees && c.space.usage().Tight {
+			c.pace.share = mostPackShare
 		}
 	}
 	return whole
@@ -264,17 +265,34 @@ func (p *packer) readIntoCache(f *file) {
 	}
 }
 
-// A cutter makes the packs of one pass, and keeps its buffers for that long.
+// A cutter makes packs, one at a time.
 type cutter struct {
 	*packer
 	written uint64
-	file    bytes.Buffer
-	arena   logfile.Arena
 
 	// The cut that is being gathered.
 	stretches []record.Stretch
-	entries   []record.Entry
 	bytes     int64
+	// sparedBy is a removal that is known to remove none of the entries, or nil.
+	sparedBy *record.Removal
+	cutBuffers
+}
+
+// cutBuffers are kept from one pack to the next, since fresh ones would be much of a busy node's garbage.
+type cutBuffers struct {
+	entries, page []record.Entry
+	arena         logfile.Arena
+	sorting       pack.Buffers
+	usedAt        time.Time
+}
+
+// keepBuffersFor is longer than a busy node's packer waits between passes.
+const keepBuffersFor = 30 * time.Second
+
+func (b *cutBuffers) releaseIfIdle() {
+	if time.Since(b.usedAt) > keepBuffersFor {
+		*b = cutBuffers{}
+	}
 }
 
 func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor disk.Floor) (whole bool) {
@@ -286,18 +304,31 @@ func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor d
 		}
 		q := record.Query{Shard: shard, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: int(min(gatherPageBytes, c.packBytes))}.In(s)
 		for q.Range.From < q.Range.To {
-			page := c.records.readFor(q, search{arena: &c.arena})
+			page := c.records.readFor(q, search{arena: &c.arena, entries: c.page})
+			c.page = page.Entries
 			if page.Next == q.Start() || c.pace.rest() != nil {
 				return false // The records were dropped or found damaged. The next pass sees what is left.
 			}
 			c.stretches = record.AppendStretch(c.stretches, record.Stretch{Epoch: s.Epoch, Range: record.Range{From: q.Start(), To: page.Next}})
-			c.entries, c.bytes = append(c.entries, page.Entries...), c.bytes+int64(page.Bytes+entryOverhead*len(page.Entries))
+			c.add(shard, page)
 			if q = q.Rest(page.Next); c.bytes >= c.packBytes && !c.finish(shard, floor) {
 				return false
 			}
 		}
 	}
 	return len(c.entries) == 0 || c.finish(shard, floor)
+}
+
+// add puts a page in the cut. While its records are in the processor's cache, it sees whether any must be left out.
+func (c *cutter) add(shard record.ShardID, page record.Page) {
+	if len(c.entries) == 0 {
+		c.sparedBy = c.records.packs.removalOf(shard)
+	}
+	if c.sparedBy != nil && slices.ContainsFunc(page.Entries, c.sparedBy.Removes) {
+		c.sparedBy = nil
+	}
+	c.entries = append(c.entries, page.Entries...)
+	c.bytes += int64(page.Bytes + entryOverhead*len(page.Entries))
 }
 
 // unionOf returns what any of some stretches has, in order.
@@ -317,9 +348,11 @@ func unionOf(stretches []record.Stretch) (union []record.Stretch) {
 
 func (c *cutter) reset() {
 	clear(c.entries)
+	clear(c.page[:cap(c.page)])
 	c.stretches, c.entries, c.bytes = nil, c.entries[:0], 0
-	c.file.Reset()
+	c.sparedBy = nil
 	c.arena.Reset()
+	c.usedAt = time.Now()
 }
 
 // finish makes a pack of what has been gathered from the log, and reports whether it has.
@@ -332,7 +365,9 @@ func (c *cutter) finish(shard record.ShardID, floor disk.Floor) bool {
 	defer packs.cutting.Unlock()
 	c.pace.resume()
 	removal := packs.removalOf(shard)
-	c.entries = removal.Thin(c.entries)
+	if removal != c.sparedBy {
+		c.entries = removal.Thin(c.entries)
+	}
 	if !c.replace(shard, floor, removal, nil) {
 		return false
 	}
@@ -345,12 +380,7 @@ func (c *cutter) replace(shard record.ShardID, floor disk.Floor, removal *record
 	defer c.reset()
 	packs := c.records.packs
 	old = append(old, c.absorb(shard, floor, removal)...)
-	checked, err := c.encode(shard)
-	if err == nil {
-		checked.thinned = thinningBy(removal, checked.Range().From, checked.Range().To)
-		err = packs.store(checked, c.written, &c.pace)
-	}
-	if !packs.tolerate(err) {
+	if !packs.tolerate(c.store(shard, removal)) {
 		return false
 	}
 	packs.retire(old)
@@ -404,22 +434,21 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 	return info, ok
 }
 
-// encode puts the cut's pack in c.file. The log's copy is about to go, so it decodes every record again and compares it.
-func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
-	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, c.rest)
+// store makes the cut's pack. The log's copy is about to go, so it decodes every record again from what the device has, and compares it.
+func (c *cutter) store(shard record.ShardID, removal *record.Removal) error {
+	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, &c.sorting, c.rest)
 	if err != nil {
-		return checkedPack{}, err
+		return err
 	}
-	if err := cut.WritePack(&pacedWriter{to: &c.file, pace: &c.pace}); err != nil {
-		return checkedPack{}, err
-	}
-	opened, err := pack.OpenPack(pack.Bytes(c.file.Bytes()), int64(c.file.Len()))
-	var table bytes.Buffer
-	if err == nil {
+	check := func(stored io.ReaderAt, size int64) ([]byte, error) {
+		opened, err := pack.OpenPack(pack.Streamed{ReaderAt: stored}, size)
+		if err != nil {
+			return nil, err
+		}
+		var table bytes.Buffer
 		err = cut.Verify(opened, &table)
+		return table.Bytes(), err
 	}
-	if err != nil {
-		return checkedPack{}, fmt.Errorf("%w: %w", errReadBack, err)
-	}
-	return checkedPack{Contents: cut.Contents, file: c.file.Bytes(), table: table.Bytes()}, nil
+	thinned := thinningBy(removal, cut.Range().From, cut.Range().To)
+	return c.records.packs.storeNew(newPack{Contents: cut.Contents, thinned: thinned, write: cut.WritePack, check: check}, c.written, &c.pace)
 }

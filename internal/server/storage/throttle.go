@@ -115,7 +115,8 @@ func (w *pacedWriter) Write(b []byte) (int, error) {
 		if err := w.pace.rest(); err != nil {
 			return 0, err
 		}
-		if w.file != nil { // A vfs.File may change what it is given, and a pack is compared with its bytes afterwards.
+		// A file in memory may change what it is given, and a pack is compared with its bytes afterwards.
+		if w.file != nil && w.file.Fd() == vfs.InvalidFd {
 			w.copied = append(w.copied[:0], piece...)
 			piece = w.copied
 		}
@@ -157,16 +158,8 @@ func (d directory) writeLarge(name string, contents []byte, pace *throttle) erro
 	return err
 }
 
-// compare fails unless a file has just these bytes.
-func (d directory) compare(name string, want []byte, pace *throttle) error {
-	f, size, err := d.open(name)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if size != int64(len(want)) {
-		return logfile.ErrDamaged
-	}
+// compare fails unless a file begins with these bytes.
+func compare(f io.ReaderAt, want []byte, pace *throttle) error {
 	reader := fileReaders.Get().(*fileReader)
 	defer fileReaders.Put(reader)
 	for at := 0; at < len(want); at += flushBytes {

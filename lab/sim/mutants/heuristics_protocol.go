@@ -185,6 +185,22 @@ var protocolHeuristics = []Heuristic{
 		story("TestAWatcherThatIsAThirdOfASecondBehindIsServedFromMemory"), []Edit{
 			{"protocol/shardlog/window.go", "int(timing.KeepInMemory / timing.Sweep)", "int(timing.Sweep / timing.Sweep)"},
 		}},
+	{"repair-window", "repair has two fetches in flight to each peer, however long the way",
+		story("TestRepairOverALongWayHasManyPacksInFlight"), []Edit{
+			{"protocol/history/repairpace.go", "min(w.size+1, widestWindow)", "firstWindow"},
+		}},
+	{"page-ends-above-packs", "one page that reaches into a pack sends all older packs by pages",
+		story("TestAPageOfRepairEndsAboveThePacksThatCanBeCopied"), []Edit{
+			{"protocol/history/fetch.go", "page = s.endAbovePacks(m, page)", ""},
+		}},
+	{"lost-piece", "one lost answer sends a whole pack by pages",
+		story("TestRepairAsksAgainForALostPiece"), []Edit{
+			{"protocol/history/packs.go", "c.lost < mostLostPieces", "false"},
+		}},
+	{"least-protected-first", "records with one copy left wait for those with two",
+		story("TestRepairBeginsWithTheShardsThatHaveOneCopyLeft"), []Edit{
+			{"protocol/history/repairplan.go", "r.protection++", ""},
+		}},
 	{"repair-burst", "repair runs well below its rate",
 		story("TestRepairReachesItsRateThoughTicksAreCoarse"), []Edit{
 			{"protocol/history/repair.go", "now-timing.RepairBurst", "now"},
@@ -228,8 +244,8 @@ var protocolHeuristics = []Heuristic{
 			{"protocol/watch/watches.go", "max(commitWait, timing.ShortestBatchGap)", "timing.ShortestBatchGap"},
 		}},
 	{"catch-up-backs-off", "watchers that are behind are read for at full rate on a node whose turns are late",
-		Test{"protocol/watch", "TestTheRateFollowsLateness"}, []Edit{
-			{"protocol/watch/pace.go", "p.extra = p.extra * 3 / 4", ""},
+		Test{"protocol/flow", "TestTheRateFollowsLateness"}, []Edit{
+			{"protocol/flow/leisure.go", "l.extra = l.extra * 3 / 4", ""},
 		}},
 	{"shared-pages", "each watcher of a herd reads the same records from the disk",
 		Test{"protocol/watch", "TestAHerdSharesItsPages"}, []Edit{

@@ -42,6 +42,8 @@ var Stories = map[string]Test{
 	"G3k": story("TestAJoinBesideAFailoverWaitsForNoLongTask"),
 	"G3l": story("TestAResumedMemberKeepsItsTasksAndRepeatsNothing"),
 	"G3s": story("TestGroupsWhoseMembersHandleNothingShareABoundAndSkipNothing"),
+	"G7":  story("TestARedeployRepeatsNoTaskAndHoldsUpNoOther"),
+	"G9":  story("TestNoTaskWaitsBesideAFreeSlot"),
 	"G4":  story("TestAMemberThatWasFrozenAndReplacedMovesNoProgress"),
 	"A4g": story("TestAnAcceptedLossKeepsTheSnapshotOfTheLostState"),
 	"A4h": story("TestAClaimFreesNothingWhileAShardMayYetLoseItsState"),
