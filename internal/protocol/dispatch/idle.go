@@ -8,7 +8,7 @@ import (
 // charged for that memory. So a node's idle groups share one bound, and past it they leave their events unread in the log.
 
 const (
-	// maxIdleStreams is that bound. A stream takes about 600 bytes.
+	// maxIdleStreams is that bound. A stream takes about 850 bytes.
 	maxIdleStreams = 32 << 10
 	// leastStreams is what a dispatcher may have in any case, so that the age of its oldest event is known.
 	leastStreams = 4
