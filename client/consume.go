@@ -109,33 +109,39 @@ func (m *Member) interrupt() {
 	}
 }
 
+// work handles one event after another. It ends each and takes the next under one hold of the lock, for which quick handlers compete.
 func (m *Member) work(ctx context.Context, o ConsumeOptions, handle func(context.Context, Event) error) error {
+	m.client.mu.Lock()
 	for {
-		b, err := m.Next(ctx, 1)
+		b, held, err := m.unlockAndTake(ctx, 1)
 		if err != nil {
 			return err
 		}
-		if ctx.Err() != nil {
-			b.Release(0)
-			continue
-		}
-		switch e := b.Events[0]; {
-		case e.Type != Resync:
-			err = m.try(b.ctx, e, handle)
-		case o.OnResync != nil:
-			o.OnResync(e)
-		default:
-			slog.Warn("tideline: events may have been gone before the group got to them", "member", m.name, "shard", e.Shard, "before", e.Offset)
-		}
-		switch {
-		case err == nil:
-			b.Ack()
-		case b.ctx.Err() != nil || ctx.Err() != nil && (o.Drain <= 0 || errors.Is(err, context.Canceled)):
-			b.Release(0) // It was interrupted, which is no fault of the event's.
-		default:
-			b.Fail(0, err)
-		}
+		handled, failure := m.handleOne(ctx, held, m.eventOf(b, 0), o, handle)
+		m.client.mu.Lock()
+		m.core.Done(b, handled, failure)
 	}
+}
+
+// handleOne returns 1 if the event has been handled. Otherwise it returns its failure, unless it was interrupted, which is no fault of its own.
+func (m *Member) handleOne(ctx, held context.Context, e Event, o ConsumeOptions, handle func(context.Context, Event) error) (handled int, err error) {
+	switch {
+	case ctx.Err() != nil:
+		return 0, nil
+	case e.Type != Resync:
+		err = m.try(held, e, handle)
+	case o.OnResync != nil:
+		o.OnResync(e)
+	default:
+		slog.Warn("tideline: events may have been gone before the group got to them", "member", m.name, "shard", e.Shard, "before", e.Offset)
+	}
+	switch {
+	case err == nil:
+		return 1, nil
+	case held.Err() != nil || ctx.Err() != nil && (o.Drain <= 0 || errors.Is(err, context.Canceled)):
+		return 0, nil
+	}
+	return 0, err
 }
 
 // try turns a panic into the event's failure. Otherwise the event would end every member in turn, and never be parked.

@@ -197,15 +197,24 @@ type Batch struct {
 // An error other than ctx's is final. ErrNoLease means that the member has been replaced, and
 // may Join again. ErrConflict means that the group was reset or deleted.
 func (m *Member) Next(ctx context.Context, most int) (*Batch, error) {
+	m.client.mu.Lock()
+	core, held, err := m.unlockAndTake(ctx, max(most, 1))
+	if err != nil {
+		return nil, err
+	}
+	return m.batchOf(held, core), nil
+}
+
+// unlockAndTake waits for a batch, and returns it with its context. It must be called with the client's lock.
+func (m *Member) unlockAndTake(ctx context.Context, most int) (*clientcore.Batch, context.Context, error) {
 	c := m.client
-	c.mu.Lock()
 	m.waiting++
 	for ctx.Err() == nil && m.core.Err() == nil {
-		if core := m.core.Take(max(most, 1)); core != nil {
+		if core := m.core.Take(most); core != nil {
 			held := m.heldContext()
 			m.stopWaiting(m.core.HasReady())
 			c.unlock()
-			return m.batchOf(held, core), nil
+			return core, held, nil
 		}
 		m.noteFreeSlots()
 		c.unlock()
@@ -217,7 +226,7 @@ func (m *Member) Next(ctx context.Context, most int) (*Batch, error) {
 	}
 	defer c.unlock()
 	m.stopWaiting(true) // This call may have taken a signal that another needs.
-	return nil, cmp.Or(ctx.Err(), m.core.Err())
+	return nil, nil, cmp.Or(ctx.Err(), m.core.Err())
 }
 
 // stopWaiting ends a call of Next, and may wake the next that waits. It needs the client's lock, as the next two do.
@@ -246,15 +255,22 @@ func (m *Member) heldContext() context.Context {
 
 func (m *Member) batchOf(held context.Context, core *clientcore.Batch) *Batch {
 	b := &Batch{Events: make([]Event, len(core.Entries)), Failures: int(core.Failures), WasParked: core.Kind == api.Run_PARKED, ctx: held, member: m, core: core}
-	for i, entry := range core.Entries {
-		b.Events[i], _ = m.client.decodeEntry(core.Shard, core.History, entry) // An event always decodes.
-		b.Events[i].WasParked, b.Events[i].Attempt = b.WasParked, 1
-	}
-	b.Events[0].Attempt += b.Failures
-	if core.Kind == api.Run_GAP {
-		b.Events[0].Type = Resync
+	for i := range core.Entries {
+		b.Events[i] = m.eventOf(core, i)
 	}
 	return b
+}
+
+func (m *Member) eventOf(b *clientcore.Batch, index int) Event {
+	e, _ := m.client.decodeEntry(b.Shard, b.History, b.Entries[index]) // An event always decodes.
+	e.WasParked, e.Attempt = b.Kind == api.Run_PARKED, 1
+	if index == 0 {
+		e.Attempt += int(b.Failures)
+	}
+	if b.Kind == api.Run_GAP {
+		e.Type = Resync
+	}
+	return e
 }
 
 // Context ends when the member's lease is at risk or has ended. Another member may then get the batch, so work on it should stop.

@@ -82,17 +82,21 @@ func (st *memberStream) reportFailure() {
 }
 
 // mayBegin reports whether the member may take batches now.
-func (m *Member) mayBegin() bool {
+func (m *Member) mayBegin(now time.Duration) bool {
 	if m.err != nil || m.draining {
 		return false
 	}
 	lease := m.config.Lease.Status()
-	return lease.State == Held && m.s.world.Now() < lease.Until
+	return lease.State == Held && now < lease.Until
 }
 
 // Take returns up to most events of a stream that has none in hand. It returns nil if there is no such stream, or the lease is at risk.
 func (m *Member) Take(most int) *Batch {
-	if len(m.ready) == 0 || !m.mayBegin() {
+	if len(m.ready) == 0 {
+		return nil
+	}
+	now := m.s.world.Now()
+	if !m.mayBegin(now) {
 		return nil
 	}
 	for len(m.ready) > 0 {
@@ -107,13 +111,13 @@ func (m *Member) Take(most int) *Batch {
 			m.quarantine(st)
 			continue
 		}
-		b := &Batch{Kind: r.first.Kind, Shard: r.first.Shard, History: m.history, stream: st, run: r, epoch: r.first.Epoch, takenAt: m.s.world.Now()}
+		b := &Batch{Kind: r.first.Kind, Shard: r.first.Shard, History: m.history, stream: st, run: r, epoch: r.first.Epoch, takenAt: now}
 		b.Entries = st.dequeue(min(most, len(st.queue)))
 		b.charge = charge{cost: costOf(b.Entries), window: r.seat}
 		b.Failures = r.failures()
 		st.busy, st.failure = true, nil
 		m.inHand.add(b)
-		m.begun = true
+		m.begun++
 		if !m.config.Relays {
 			m.leaveWindow(b)
 		}

@@ -11,9 +11,13 @@ import (
 // A member tells its nodes when it has been without a free slot for a while, which streams wait for one, and when it has
 // room again. They then move those streams to members with room: see dispatch/balance.go.
 
-// maxOffered bounds the streams that a member reports as waiting while it keeps beginning
-// batches. Behind such quick handlers, more would only be more messages.
-const maxOffered = 64
+const (
+	// quickTurns is how many batches each slot begins in timing.SlotPatience if handlers are quick. A move
+	// would then cost more than the work that it moves, so the member never calls itself full.
+	quickTurns = 8
+	// maxOffered bounds the streams that a member reports as waiting while it keeps beginning batches.
+	maxOffered = 64
+)
 
 // slots is a member's part in that.
 type slots struct {
@@ -28,8 +32,9 @@ type slots struct {
 	owesRoom bool
 	looking  timer
 	lookedAt time.Duration
-	// begun is set if it has taken a batch since it last reported waiting streams.
-	begun bool
+	// begun counts the batches that it has taken since then, and quick is what that count last showed.
+	begun int
+	quick bool
 }
 
 // SetFree says how many more batches the driver could begin now. It must follow each change, also by Take and Done.
@@ -60,7 +65,8 @@ func (m *Member) room() int {
 }
 
 func (m *Member) tellSlots() {
-	m.crowded, m.owesRoom = m.room() == 0, false
+	m.crowded = m.room() == 0 && !m.quick
+	m.owesRoom = false
 	for _, t := range m.seats {
 		t.tellSlots()
 	}
@@ -94,7 +100,8 @@ func (m *Member) reviewSlots() {
 	switch {
 	case m.looking.armed:
 	case m.full && !m.crowded:
-		m.s.timers.set(&m.looking, m.fullAt+timing.SlotPatience)
+		m.lookedAt, m.begun = m.s.world.Now(), 0
+		m.s.timers.set(&m.looking, m.lookedAt+timing.SlotPatience)
 	case m.full && len(m.ready) > 0, !m.full && slices.ContainsFunc(m.seats, (*seat).isHalfFull):
 		m.s.timers.set(&m.looking, max(m.s.world.Now(), m.lookedAt+timing.SlotPatience))
 	}
@@ -102,10 +109,19 @@ func (m *Member) reviewSlots() {
 
 func (m *Member) lookAtSlots() {
 	now := m.s.world.Now()
-	m.lookedAt = now
-	m.pruneReady()
+	begun, turns := m.begun, max(int((now-m.lookedAt)/timing.SlotPatience), 1)
+	m.quick = begun > quickTurns*turns*(m.InHand()+m.free)
+	m.lookedAt, m.begun = now, 0
+	if !m.quick {
+		m.pruneReady()
+	}
 	switch {
 	case m.draining:
+	case m.quick && m.room() == 0:
+		if m.crowded {
+			m.tellSlots()
+		}
+		m.s.timers.set(&m.looking, now+timing.SlotPatience)
 	case m.room() > 0:
 		m.full = false
 		if m.crowded {
@@ -115,10 +131,10 @@ func (m *Member) lookAtSlots() {
 			m.s.timers.set(&m.looking, now+timing.SlotPatience)
 		}
 	case m.crowded:
-		m.offerWaiting()
+		m.offerWaiting(begun > 0)
 	case now-m.fullAt >= timing.SlotPatience:
 		m.tellSlots()
-		m.offerWaiting()
+		m.offerWaiting(begun > 0)
 	default:
 		m.s.timers.set(&m.looking, m.fullAt+timing.SlotPatience)
 	}
@@ -132,13 +148,12 @@ func (m *Member) pruneReady() {
 	})
 }
 
-func (m *Member) offerWaiting() {
+func (m *Member) offerWaiting(moving bool) {
 	offered := m.ready
-	if m.begun && len(offered) > maxOffered {
+	if moving && len(offered) > maxOffered {
 		offered = offered[:maxOffered]
 		m.s.timers.set(&m.looking, m.lookedAt+timing.SlotPatience)
 	}
-	m.begun = false
 	for _, st := range offered {
 		if r := st.run; !r.waits && !r.proceeds {
 			r.waits = true

@@ -30,7 +30,7 @@ var ofGroups = []Mutant{
 		{"protocol/dispatch/seat.go", "s.runs[id].endRun()", "s.runs[id].release()"},
 	}},
 	{"G3d", "a member begins events while its lease is at risk", []Edit{
-		{"clientcore/batches.go", "lease.State == Held && m.s.world.Now() < lease.Until", "lease.State != Ended"},
+		{"clientcore/batches.go", "lease.State == Held && now < lease.Until", "lease.State != Ended"},
 	}},
 	{"G3e", "a roster is settled while a stream is still being recalled", []Edit{
 		{"protocol/dispatch/owner.go", "return s.holder != nil && s.holder != s.findOwner()", "return false"},

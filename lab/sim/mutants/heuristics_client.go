@@ -44,6 +44,10 @@ var clientHeuristics = []Heuristic{
 		story("TestStreamsStayWithMembersThatAreFullOnlyForMoments"), []Edit{
 			{"protocol/timing/groups.go", "SlotPatience = 20 * time.Millisecond", "SlotPatience = time.Microsecond"},
 		}},
+	{"quick-handlers", "a backlog behind quick handlers is moved stream by stream, which costs more than to handle it",
+		story("TestABacklogBehindQuickHandlersStaysWhereItIs"), []Edit{
+			{"clientcore/slots.go", "quickTurns = 8", "quickTurns = 8 << 20"},
+		}},
 	{"twin-links", "a client behind a load balancer waits for seconds when its node freezes",
 		story("TestClientsBehindABalancerRideThroughTheLossOfAnyNode"), []Edit{
 			{"clientcore/twin.go", "if !s.isBehindOneAddress() {", "if true {"},

@@ -144,6 +144,22 @@ func TestStreamsStayWithMembersThatAreFullOnlyForMoments(t *testing.T) {
 	}
 }
 
+func TestABacklogBehindQuickHandlersStaysWhereItIs(t *testing.T) {
+	const tasks = 600
+	s := beginTasks(t, sim.Config{}, 2, 1)
+	owner := s.members[0]
+	var streams []string
+	for range 4 {
+		streams = append(streams, s.hashedTo(owner))
+	}
+	before := len(owner.Handled)
+	for _, stream := range streams {
+		s.producer.Append(stream, slices.Repeat([]string{"500us"}, tasks/len(streams))...)
+	}
+	s.Run(time.Second)
+	s.expect(len(owner.Handled) == before+tasks, "its member has handled %d of %d events", len(owner.Handled)-before, tasks)
+}
+
 func TestALoanOutlivesItsWriterAndEndsWhenItsStreamIsIdle(t *testing.T) {
 	s := beginTasks(t, sim.Config{}, 2, 1)
 	owner := s.members[0]
