@@ -16,7 +16,8 @@ const (
 	turnsPerSpacing = 12
 )
 
-// A Spacing finds T. It grows quickly while a queue stands, and shrinks slowly otherwise, so the queue is mostly empty.
+// A Spacing finds T. It grows with a queue that stands, and always decays. So it settles at a multiple of the queue's
+// mean, and a delay that it can't shorten, such as a noisy host's, costs only that much.
 type Spacing struct {
 	exact, stated time.Duration
 	// standingFor is how long the delay has been above its target.
@@ -35,15 +36,14 @@ func (s *Spacing) Tick(step, delay time.Duration, packets int) {
 	s.packets.Fade(step, timing.PacketMemory)
 	s.packets.Add(packets)
 	excess := delay - timing.SpaceAtDelay - s.TurnGap()
-	if s.standingFor += step; excess <= 0 {
+	s.standingFor += min(step, timing.Tick) // One long turn is no standing queue.
+	if excess <= 0 {
 		s.standingFor = 0
 	}
-	switch {
-	case !s.hasManyPackets() || excess <= 0:
-		s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
-	case s.standingFor >= timing.SpaceAfter || s.exact > 0:
-		s.exact += scale(min(excess, timing.LongestExcess)+s.exact/8, step, timing.SpacingRises)
+	if s.standingFor >= timing.SpaceAfter && s.hasManyPackets() {
+		s.exact += scale(min(excess, timing.LongestExcess), step, timing.SpacingRises)
 	}
+	s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
 	s.exact = min(max(s.exact, 0), timing.LongestSpacing)
 	if (s.exact - s.stated).Abs() > s.stated/restateShare {
 		s.stated = s.exact

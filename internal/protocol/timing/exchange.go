@@ -4,15 +4,15 @@ import "time"
 
 // Spacing clients' packets. See package exchange.
 const (
-	// The spacing begins to grow once work has waited in queues for over SpaceAtDelay, for SpaceAfter.
+	// The spacing grows once work has waited in queues for over SpaceAtDelay, for SpaceAfter.
 	// That takes several pings, so one late turn starts nothing.
 	SpaceAtDelay = 4 * time.Millisecond
-	SpaceAfter   = 50 * time.Millisecond
-	// In each SpacingRises, it grows by the delay beyond that, up to LongestExcess, and by an eighth of itself.
+	SpaceAfter   = 40 * time.Millisecond
+	// In each SpacingRises, it grows by the delay beyond that, up to LongestExcess.
 	SpacingRises  = 60 * time.Millisecond
-	LongestExcess = 20 * time.Millisecond
+	LongestExcess = 30 * time.Millisecond
 	// With no queue it shrinks to about a third in SpacingFalls. It heads for -SpacingTail, and so reaches 0.
-	SpacingFalls = 1500 * time.Millisecond
+	SpacingFalls = 1000 * time.Millisecond
 	SpacingTail  = 5 * time.Millisecond
 	// SpacingDrains is how long a queue gets to drain by the spacing alone, before appends may be rationed too.
 	SpacingDrains = time.Second
