@@ -99,6 +99,14 @@ type AppendOptions struct {
 	// Time, unless it is nil, is for events that are copied from elsewhere, as by a restore. It is moved to no
 	// earlier than the shard's last event, and no later than now. The zero time stores them without one.
 	Time *time.Time
+	// ShedAfter, if it is positive, refuses the append with ErrOverloaded once it has waited for so long because its
+	// writer has more than it can take. Nothing was stored then. It applies only once an overload has lasted
+	// 3 s, and not for up to 30 s after a failover or an outage, whose backlog drains by itself.
+	//
+	// After a long overload, waits are then back to normal in about a second instead of a minute. It is off
+	// because it refuses appends that could have waited: set it if your events keep coming whether or not
+	// earlier ones are acknowledged, and late ones are of no use (journal/shedding.md).
+	ShedAfter time.Duration
 }
 
 // AppendWith is Append with options.
@@ -109,7 +117,7 @@ func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions,
 	}
 	defer c.pending.Release(a.weight)
 	// The first try doesn't wait for room, so that a repeat needn't queue behind new keys.
-	r := c.write(ctx, &a.write, a.called, a.deadline)
+	r := c.writeOrShed(ctx, &a.write, a.called, a.deadline, o.ShedAfter)
 	if r.Response.GetCode() == api.Code_KEYS_FULL && c.awaitingKeys.TryAcquire(1) {
 		defer c.awaitingKeys.Release(1)
 		w := &a.write
@@ -117,7 +125,7 @@ func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions,
 		if o.Mark != nil {
 			again.KeyMark = w.KeyMark
 		}
-		r = c.write(ctx, again, a.called, a.deadline)
+		r = c.writeOrShed(ctx, again, a.called, a.deadline, o.ShedAfter)
 	}
 	return c.ack(r, len(events))
 }
@@ -152,7 +160,8 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 	if a.onResult == nil {
 		a.onResult, a.memory = a.finish, new(clientcore.WriteMemory)
 	}
-	c.session.WriteIn(a.memory, a.called, &a.write, a.deadline, a.onResult)
+	op := c.session.WriteIn(a.memory, a.called, &a.write, a.deadline, a.onResult)
+	clientcore.ShedAfter(op, o.ShedAfter)
 	c.unlock()
 	return nil
 }
@@ -262,11 +271,18 @@ func weigh(events [][]byte, headers []byte) int {
 
 // write makes one write for a call that began at called, which matters only with an idempotency key.
 func (c *Client) write(ctx context.Context, w *api.Write, called, deadline time.Duration) clientcore.Result {
+	return c.writeOrShed(ctx, w, called, deadline, 0)
+}
+
+// writeOrShed is write with an AppendOptions.ShedAfter.
+func (c *Client) writeOrShed(ctx context.Context, w *api.Write, called, deadline, shedAfter time.Duration) clientcore.Result {
 	if err := c.lockToWrite(ctx, w); err != nil {
 		return clientcore.Result{Err: err}
 	}
 	return c.unlockAndAwait(ctx, func(done func(clientcore.Result)) clientcore.Op {
-		return c.session.WriteCalledAt(called, w, deadline, done)
+		op := c.session.WriteCalledAt(called, w, deadline, done)
+		clientcore.ShedAfter(op, shedAfter)
+		return op
 	})
 }
 

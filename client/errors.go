@@ -40,6 +40,8 @@ var (
 	ErrFull = clientcore.ErrFull
 	// ErrOverQuota and ErrOverRate mean that the stream's namespace has reached that limit. Both also match ErrFull.
 	ErrOverQuota, ErrOverRate = clientcore.ErrOverQuota, clientcore.ErrOverRate
+	// ErrOverloaded means that an append was never sent, because it had waited for AppendOptions.ShedAfter.
+	ErrOverloaded = clientcore.ErrOverloaded
 	// ErrStateFull means that a registration, saved cursor or fence would take its shard, or
 	// this token's share of the shard, over the limit. Deregister instances, delete saved
 	// cursors or remove fences. Writes that add nothing are never refused for this reason. With an

@@ -47,10 +47,13 @@ func (c *Client) Producer(name string) (*Producer, error) {
 	return &Producer{client: c, writes: c.session.Producer(max(binary.LittleEndian.Uint64(sum[:]), 1))}, nil
 }
 
-// AppendAsync is Client.AppendAsyncWith for a numbered append, which takes no idempotency key.
+// AppendAsync is Client.AppendAsyncWith for a numbered append, which takes no idempotency key and no ShedAfter.
 func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, o AppendOptions, done func(Ack, error), events ...[]byte) error {
 	if o.IdempotencyKey != "" {
 		return refused(invalid("an append has a sequence or an idempotency key, and not both"))
+	}
+	if o.ShedAfter > 0 {
+		return refused(invalid("a producer's appends always wait for their turn: leave ShedAfter out"))
 	}
 	if n.Sequence > api.MaxProducerSequence {
 		return refused(invalid("a producer's sequences count from 1 to %d: go on under a new name", uint64(api.MaxProducerSequence)))

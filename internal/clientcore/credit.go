@@ -29,6 +29,8 @@ const (
 type budget struct {
 	rationed          bool
 	credit, lastGrant int
+	// rationedAt is when it began to ration, and storedAt when it last acknowledged a write.
+	rationedAt, storedAt time.Duration
 
 	// sent and arrived are running totals of the writes' cost. A session is ordered, so an answer
 	// shows that all earlier writes have arrived, even those that a dead shard will never answer.
@@ -150,6 +152,9 @@ func (n *node) stored() {
 
 // ration has appends wait for credit, until a Want is answered without any.
 func (n *node) ration() {
+	if !n.rationed {
+		n.rationedAt = n.s.world.Now()
+	}
 	n.rationed, n.allowance, n.s.hedges.welcomeUntil = true, min(n.allowance, firstAllowance), 0
 }
 
@@ -163,6 +168,7 @@ func (s *Session) onRationed(addr string) {
 	for _, n := range s.nodes {
 		if n.addr == addr {
 			n.ration()
+			n.rationedAt = s.world.Now() // The last spell may have ended while the session had nothing to send.
 		}
 	}
 }

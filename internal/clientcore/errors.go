@@ -35,6 +35,7 @@ var (
 	ErrKeyReused   = errors.New("the idempotency key was used for a different request")
 	ErrKeysFull    = errors.New("the shard has no room for more idempotency keys")
 	ErrKeyOutdated = errors.New("the idempotency key may have expired, so the shard can't tell whether an earlier call took effect")
+	ErrOverloaded  = errors.New("the shard's writer is overloaded, and the append has waited for as long as its caller allows")
 	ErrStalled     = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
 
 	ErrOverQuota error = overLimit("the namespace is full: it has reached its quota")

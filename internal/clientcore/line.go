@@ -45,8 +45,13 @@ func (n *node) serveLine() {
 			q.leaveLine()
 			continue
 		}
-		if now := n.s.world.Now(); q.cursor.tooLate(now) {
+		now := n.s.world.Now()
+		if q.cursor.tooLate(now) {
 			q.cursor.giveUpEarly(now)
+			continue
+		}
+		if n.shouldShed(q.cursor, now) {
+			q.cursor.shed()
 			continue
 		}
 		if !n.hasRoomFor(q.cursor) {

@@ -94,6 +94,16 @@ const (
 	busyMax   = 250 * time.Millisecond
 )
 
+// Refusing appends that have waited for credit, if their callers ask for that. See shed.go.
+const (
+	// lastingOverload outlasts the backlog of a stall that is too short to be noticed.
+	lastingOverload = 3 * time.Second
+	// An outage's backlog drains within gracePerOutage times its length, on a node that is up to 83% busy.
+	gracePerOutage = 5
+	// longestGrace is the default timeout, which any append that succeeds is within.
+	longestGrace = 30 * time.Second
+)
+
 // Calls with an idempotency key. See outdated.go.
 const (
 	// longestKeyedCall lets a repeat that began within api.KeyLifetime end before its key can expire.

@@ -76,6 +76,9 @@ type write struct {
 	// sentThrough is its node's budget.sent after its last attempt, and givenUp is set if it is about to end. See credit.go.
 	sentThrough int64
 	givenUp     bool
+	// shedAfter is how long it may wait for credit, or 0. isShed is set if it is given up for that. See shed.go.
+	shedAfter time.Duration
+	isShed    bool
 	// offered is set if that attempt was an offer, and invited if the answer was to send it. See offer.go.
 	offered, invited bool
 
@@ -281,6 +284,7 @@ func (w *write) onAnswer(r *api.Response) {
 	switch r.Code {
 	case api.Code_OK:
 		w.node.stored()
+		w.node.noteStored(w, now)
 		w.queue.s.noteWait(now - w.sent)
 	case api.Code_BUSY:
 		w.node.saidBusy = true
@@ -417,7 +421,13 @@ func (q *writeQueue) redirect() {
 	q.pump()
 }
 
-func (w *write) expire() { w.Cancel(ErrTimeout) }
+func (w *write) expire() {
+	if w.isShed {
+		w.Cancel(ErrOverloaded)
+	} else {
+		w.Cancel(ErrTimeout)
+	}
+}
 
 // Cancel implements Op.
 func (w *write) Cancel(cause error) {

@@ -17,6 +17,8 @@ import (
 type Client struct {
 	// Timeout is the deadline of the operations that start from now on.
 	Timeout time.Duration
+	// ShedAfter is given to its appends, as in client.AppendOptions.
+	ShedAfter time.Duration
 	// BehindProxy hides from the client that the network is losing its packets.
 	BehindProxy bool
 	// RoutesPushed counts the shards' routes that have arrived unasked.

@@ -92,7 +92,9 @@ func (cl *Client) WriteAsIs(w *api.Write) *Op {
 	c := cl.cluster
 	call := c.checker.Called(cl.number, w)
 	op := cl.start(func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
-		return cl.session.Write(w, deadline, done)
+		op := cl.session.Write(w, deadline, done)
+		clientcore.ShedAfter(op, cl.ShedAfter)
+		return op
 	}, func(r clientcore.Result) { c.judge(call, r) })
 	op.write = w
 	return op

@@ -50,7 +50,7 @@ func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
 	}
 	if !c.Plan.GRPC {
 		goClient, err := c.newClient()
-		return &machineClient{goCaller{goClient}}, err
+		return &machineClient{goCaller{goClient, c.Plan.Workload.Appends.ShedAfter.D()}}, err
 	}
 	w := c.Plan.Workload
 	config := grpcclient.Config{
@@ -70,7 +70,14 @@ func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
 	return &machineClient{grpcCaller{grpcclient.New(config)}}, nil
 }
 
-type goCaller struct{ *client.Client }
+type goCaller struct {
+	*client.Client
+	shedAfter time.Duration
+}
+
+func (c goCaller) AppendAsync(ctx context.Context, stream string, done func(client.Ack, error), events ...[]byte) error {
+	return c.AppendAsyncWith(ctx, stream, client.AppendOptions{ShedAfter: c.shedAfter}, done, events...)
+}
 
 func (c goCaller) register(ctx context.Context, in client.Instance, o client.LeaseOptions) (keeper, client.Ack, error) {
 	l, err := c.Register(ctx, in, o)

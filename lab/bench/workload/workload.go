@@ -73,6 +73,8 @@ type Appends struct {
 	Size    Size    `json:"size"`
 	// InFlight, in place of Rate, is how many each machine keeps unanswered. That finds the capacity.
 	InFlight int `json:"in_flight,omitempty"`
+	// ShedAfter is the Go clients' AppendOptions.ShedAfter.
+	ShedAfter Duration `json:"shed_after,omitempty"`
 }
 
 // A Group is a set of like registrations.
