@@ -3273,6 +3273,8 @@ type Response struct {
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
 	// With the answer to a Want, from a node that rations: credit for appends of this cost.
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
+	// With granted: the node has rationed for seconds, and no fault explains that. Its clients' backlogs may never drain.
+	LastingOverload bool `protobuf:"varint,51,opt,name=lasting_overload,json=lastingOverload,proto3" json:"lasting_overload,omitempty"`
 	// With id 0, if the Hello had spaced: the node is short of packets or CPU, or with 0 no longer is. Send it
 	// one packet in so many microseconds, and wait for an answer before the next, for up to three times as long.
 	// Renewals, pings, hedges and credit need not wait. The node may hold an answer for this long, and a delivery for twice that.
@@ -3659,6 +3661,13 @@ func (x *Response) GetGranted() uint32 {
 		return *x.Granted
 	}
 	return 0
+}
+
+func (x *Response) GetLastingOverload() bool {
+	if x != nil {
+		return x.LastingOverload
+	}
+	return false
 }
 
 func (x *Response) GetSpacingUs() uint32 {
@@ -5609,7 +5618,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xab\x10\n" +
+	"\x06_maker\"\xd6\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5665,7 +5674,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
-	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12\"\n" +
+	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12)\n" +
+	"\x10lasting_overload\x183 \x01(\bR\x0flastingOverload\x12\"\n" +
 	"\n" +
 	"spacing_us\x182 \x01(\rH\x01R\tspacingUs\x88\x01\x01\x122\n" +
 	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12<\n" +

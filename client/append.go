@@ -101,7 +101,7 @@ type AppendOptions struct {
 	Time *time.Time
 	// ShedAfter, if it is positive, refuses the append with ErrOverloaded once it has waited for so long because its
 	// writer has more than it can take. Nothing was stored then. It applies only once an overload has lasted
-	// 3 s, and not for up to 30 s after a failover or an outage, whose backlog drains by itself.
+	// 3 s, and not to the backlog of a failover or an outage, which drains by itself.
 	//
 	// After a long overload, waits are then back to normal in about a second instead of a minute. It is off
 	// because it refuses appends that could have waited: set it if your events keep coming whether or not

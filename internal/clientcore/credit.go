@@ -29,8 +29,10 @@ const (
 type budget struct {
 	rationed          bool
 	credit, lastGrant int
-	// rationedAt is when it began to ration, and storedAt when it last acknowledged a write.
-	rationedAt, storedAt time.Duration
+	// overloadedUntil is when the word of its last grant runs out, that appends may be shed.
+	// hasShed is set if one has been since the last Want. See shed.go.
+	overloadedUntil time.Duration
+	hasShed         bool
 
 	// sent and arrived are running totals of the writes' cost. A session is ordered, so an answer
 	// shows that all earlier writes have arrived, even those that a dead shard will never answer.
@@ -95,7 +97,11 @@ func (n *node) askForRoom(w *write, l *link) {
 	}
 	n.s.release(&n.want.attempt)
 	n.want.after = n.sent
-	most := n.line.cost(max(2*n.lastGrant, wantedAtFirst) + n.credit)
+	most := max(2*n.lastGrant, wantedAtFirst) + n.credit
+	if !n.hasShed { // Otherwise more will come than the line shows, and small grants would cost the node more Wants.
+		most = n.line.cost(most)
+	}
+	n.hasShed = false
 	r := &api.Want{Least: uint32(max(w.cost()-n.credit, 0)), Most: uint32(max(most-n.credit, 0))}
 	request := &api.Request{Want: r}
 	n.want.least = int(r.Least)
@@ -119,6 +125,10 @@ func (wt *want) onAnswer(r *api.Response) {
 		n.busyRounds = 0
 	}
 	n.saidBusy = false
+	n.overloadedUntil = 0
+	if r.LastingOverload {
+		n.overloadedUntil = n.s.world.Now() + overloadBelieved
+	}
 	switch {
 	case retryable(r.Code):
 		n.refusals++
@@ -152,9 +162,6 @@ func (n *node) stored() {
 
 // ration has appends wait for credit, until a Want is answered without any.
 func (n *node) ration() {
-	if !n.rationed {
-		n.rationedAt = n.s.world.Now()
-	}
 	n.rationed, n.allowance, n.s.hedges.welcomeUntil = true, min(n.allowance, firstAllowance), 0
 }
 
@@ -168,7 +175,6 @@ func (s *Session) onRationed(addr string) {
 	for _, n := range s.nodes {
 		if n.addr == addr {
 			n.ration()
-			n.rationedAt = s.world.Now() // The last spell may have ended while the session had nothing to send.
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (n *node) serveLine() {
 			continue
 		}
 		if n.shouldShed(q.cursor, now) {
-			q.cursor.shed()
+			n.shed(q.cursor)
 			continue
 		}
 		if !n.hasRoomFor(q.cursor) {

@@ -94,16 +94,6 @@ const (
 	busyMax   = 250 * time.Millisecond
 )
 
-// Refusing appends that have waited for credit, if their callers ask for that. See shed.go.
-const (
-	// lastingOverload outlasts the backlog of a stall that is too short to be noticed.
-	lastingOverload = 3 * time.Second
-	// An outage's backlog drains within gracePerOutage times its length, on a node that is up to 83% busy.
-	gracePerOutage = 5
-	// longestGrace is the default timeout, which any append that succeeds is within.
-	longestGrace = 30 * time.Second
-)
-
 // Calls with an idempotency key. See outdated.go.
 const (
 	// longestKeyedCall lets a repeat that began within api.KeyLifetime end before its key can expire.
@@ -121,6 +111,8 @@ const longestKeyWait = 25 * time.Second
 const (
 	// slowAnswer is a Want's round trip that shows a queue on the way, which is then sent less at a time.
 	slowAnswer = 250 * time.Millisecond
+	// overloadBelieved is how long a grant's word holds that an overload is a lasting one. The next may be seconds away.
+	overloadBelieved = 5 * time.Second
 	// lastCall is the most time before its deadline at which a write that has waited in line is given up.
 	lastCall = time.Second
 	// strayPatience is how long a write waits for an old writer's answer to an earlier attempt. See stray.go.

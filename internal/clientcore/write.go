@@ -284,7 +284,6 @@ func (w *write) onAnswer(r *api.Response) {
 	switch r.Code {
 	case api.Code_OK:
 		w.node.stored()
-		w.node.noteStored(w, now)
 		w.queue.s.noteWait(now - w.sent)
 	case api.Code_BUSY:
 		w.node.saidBusy = true

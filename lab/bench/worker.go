@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/tideline/lab/bench/faults"
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
+	"github.com/harborline/tideline/lab/bench/workload"
 )
 
 // WorkerCommand is the hidden command of the tideline program that calls Work.
@@ -69,6 +70,15 @@ func workerProcs(workers int, rate float64, cpus int) int {
 	return min(cpus, max(fewestProcs, cpus/2/workers, forRate))
 }
 
+// peakRate returns the appends a second in the largest burst. Workers that fell behind in it would pass for a backlog.
+func peakRate(w *workload.Workload) float64 {
+	factor := 1.0
+	for _, e := range w.Events {
+		factor = max(factor, e.Factor)
+	}
+	return factor * w.Appends.Rate
+}
+
 // workerCount returns how many processes this run's machines need.
 func (r *run) workerCount() int {
 	w, parts := r.plan.Workload, float64(r.header.Share.Of)
@@ -78,7 +88,7 @@ func (r *run) workerCount() int {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Or go with the guess.
 	// Half the files are spare, for connections that are being replaced.
 	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
-	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
+	forRate := min(peakRate(w)/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
 	if w.Appends.InFlight > 0 {
 		forRate = float64(runtime.NumCPU()) / 4
 	}
@@ -95,7 +105,7 @@ func (r *run) workerOrders() (all []orders) {
 	for i := range count {
 		o := common
 		o.Share = load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}
-		o.Procs = cmp.Or(r.WorkerProcs, workerProcs(count, r.plan.Workload.Appends.Rate/float64(part.Of), runtime.GOMAXPROCS(0)))
+		o.Procs = cmp.Or(r.WorkerProcs, workerProcs(count, peakRate(r.plan.Workload)/float64(part.Of), runtime.GOMAXPROCS(0)))
 		if r.ProfileDir != "" {
 			o.Profile = filepath.Join(r.ProfileDir, fmt.Sprintf("worker%d.pprof", i))
 		}

@@ -6,8 +6,10 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -25,7 +27,8 @@ const (
 
 // rationing is the node's side.
 type rationing struct {
-	gate flow.Gate
+	gate     flow.Gate
+	overload flow.Overload
 	// writeLag is Config.WriteLag.
 	writeLag func() time.Duration
 	// full is set while the pending writes leave no room for more.
@@ -64,6 +67,7 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 		delay = max(delay, 2*timing.TargetDelay)
 	}
 	r.gate.Tick(now, min(step, timing.LongestTick), delay)
+	r.overload.Tick(step, r.gate.Rationing(), set.detector.View().Count(isDown))
 	if is := r.gate.Rationing(); is && !was {
 		set.logRationing("replication_delay", queueing, "request_delay", lag)
 	} else if was && !is {
@@ -77,6 +81,10 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 			}
 		}
 	}
+}
+
+func isDown(m *health.Member) bool {
+	return m.State == shardmap.Active && (!m.Usable || m.Said.Stuck)
 }
 
 // IsRationing reports whether appends need credit.
@@ -120,6 +128,7 @@ func (s *Session) noteAppend(cost int) {
 	c := &s.credits
 	gate := &set.rationing.gate
 	set.detector.NoteAppend()
+	set.rationing.overload.Took()
 	if c.appendedAt = set.tickedAt; !gate.Rationing() {
 		gate.Took(cost, false)
 		return
@@ -156,5 +165,5 @@ func (s *Session) want(r *api.Request) {
 
 func (s *Session) grant(cost int) {
 	s.credits.unspent += cost
-	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost))})
+	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost)), LastingOverload: s.set.rationing.overload.IsLasting()})
 }

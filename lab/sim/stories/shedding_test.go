@@ -23,7 +23,7 @@ func (c *crowd) shedOverload(capacity float64) {
 	usual := c.rate
 	c.rate = 3 * capacity
 	c.play(5)
-	c.expectCarried(capacity, 500*time.Millisecond)
+	c.expectCarried(capacity, time.Second)
 	last := c.seconds[c.elapsed()-1]
 	atMost(c.story, "the wait of an append that was acknowledged in the overload", last.longest, time.Second)
 	c.rate = usual
