@@ -1060,7 +1060,10 @@ type Outcomes struct {
 	UnixMs int64 `protobuf:"varint,82,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The node's own address, set in a pipeline's first message. By it, a caller behind one address can
 	// tell whether two connections have reached the same node. Release 0.4.0 leaves it empty.
-	Node          string `protobuf:"bytes,190,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,190,opt,name=node,proto3" json:"node,omitempty"`
+	// Unless it is 0, the node is short of packets or CPU. After a message of appends that is under 16 KiB,
+	// wait so many microseconds before the next, and send together what has gathered. Outcomes may wait as long for each other.
+	SpacingUs     uint32 `protobuf:"varint,50,opt,name=spacing_us,json=spacingUs,proto3" json:"spacing_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1145,13 @@ func (x *Outcomes) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Outcomes) GetSpacingUs() uint32 {
+	if x != nil {
+		return x.SpacingUs
+	}
+	return 0
 }
 
 // An Outcome is how one append or renewal ended.
@@ -7511,6 +7521,7 @@ type ConsumeRequest_Resume struct {
 	// Begin no batch of an earlier call once you have made this one.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The receipt of each batch that no Acknowledge is known to have named. Acknowledge them under the same ids.
+	// A stream has at most one: its next batch shows that the last one's Acknowledge has arrived.
 	InHand [][]byte `protobuf:"bytes,3,rep,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
 	// Batches that you have lately acknowledged, of each stream the last. The node may have failed before that
 	// was saved, and these keep their events from coming again.
@@ -7826,7 +7837,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"\xd4\x01\n" +
+	"\b_sent_ms\"\xf3\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12!\n" +
@@ -7834,7 +7845,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
 	"\acluster\x18Q \x01(\tR\acluster\x12\x17\n" +
 	"\aunix_ms\x18R \x01(\x03R\x06unixMs\x12\x13\n" +
-	"\x04node\x18\xbe\x01 \x01(\tR\x04node\"\x7f\n" +
+	"\x04node\x18\xbe\x01 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"spacing_us\x182 \x01(\rR\tspacingUs\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

@@ -747,6 +747,13 @@ func (m *Outcomes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.SpacingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpacingUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.StillServes {
 		i--
 		if m.StillServes {
@@ -7049,6 +7056,9 @@ func (m *Outcomes) SizeVT() (n int) {
 	if m.StillServes {
 		n += 2
 	}
+	if m.SpacingUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpacingUs))
+	}
 	l = len(m.Mark)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -11260,6 +11270,25 @@ func (m *Outcomes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StillServes = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpacingUs", wireType)
+			}
+			m.SpacingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpacingUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
@@ -27892,6 +27921,25 @@ func (m *Outcomes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StillServes = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpacingUs", wireType)
+			}
+			m.SpacingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpacingUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)

@@ -38,6 +38,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	l.recentStatus = status
 	service := gateway.New(c.Node.Addr, l.dialLocal, l.reach)
 	service.DialNode = c.dialGRPC
+	service.NoteMessage = (&pipelineMeter{loop: l}).noteMessage
 	service.ClusterVersion = func() api.ClusterVersion { return api.ClusterVersion(l.clusterVersion.Load()) }
 	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})
 	if err != nil {

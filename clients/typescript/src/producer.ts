@@ -13,6 +13,8 @@ const FIRST_WINDOW = 64;
 const MESSAGE_APPENDS = 256;
 /** A field takes two bytes or more, so this keeps a message under a node's limit of 32,768 fields. */
 const MESSAGE_BYTES = 48 << 10;
+/** A message of this size is worth a packet of its own, so the next needn't keep to the node's spacing. */
+const FULL_MESSAGE_BYTES = 16 << 10;
 /** How far apart the deadlines in one message may be. All get the earliest. */
 const MESSAGE_SPREAD = 1000;
 /** A node refuses an append that is a little over its limits. One far over them would end the whole call. */
@@ -62,6 +64,8 @@ export class Producer {
   #send?: (message: Buffer) => void;
   #callBegan = 0;
   #flushing = false;
+  /** The milliseconds that the node wants between small messages. It is 0 unless packets or CPU are scarce. */
+  #spacing = 0;
   /** The bound on `#sent`, and what it was when the call began. */
   #window = SEQUENCE_WINDOW;
   #firstWindow = FIRST_WINDOW;
@@ -120,7 +124,8 @@ export class Producer {
     this.#flushSoon();
   }
 
-  receive({ mark, outcomes }: Outcomes): void {
+  receive({ mark, outcomes, spacingUs }: Outcomes): void {
+    this.#spacing = spacingUs / 1000;
     if (mark.length > 0) this.#mark = mark;
     for (const { index, code, message, write } of outcomes) {
       const append = this.#sent.get(Number(index));
@@ -138,6 +143,7 @@ export class Producer {
     this.#send = undefined;
     this.#sent.clear();
     this.#nextIndex = 0;
+    this.#spacing = 0;
     this.#unsent = again.concat(this.#unsent);
     // Nothing is sent until a node takes the token again, so later appends are refused.
     if (why.code === "UNAUTHENTICATED") this.#mark = undefined;
@@ -192,12 +198,19 @@ export class Producer {
   #flushSoon(): void {
     if (this.#flushing) return;
     this.#flushing = true;
-    process.nextTick(() => {
-      this.#flushing = false;
-      while (this.#send && this.#mark && this.#maySend(this.#unsent.at(0), this.#oldest())) {
-        this.#send(this.#takeMessage(this.#mark));
-      }
-    });
+    process.nextTick(() => this.#flush());
+  }
+
+  #flush(): void {
+    this.#flushing = false;
+    let last: Buffer | undefined;
+    while (this.#send && this.#mark && this.#maySend(this.#unsent.at(0), this.#oldest())) {
+      last = this.#takeMessage(this.#mark);
+      this.#send(last);
+    }
+    if (this.#flushing || this.#spacing === 0 || !last || last.length >= FULL_MESSAGE_BYTES) return;
+    this.#flushing = true;
+    setTimeout(() => this.#flush(), this.#spacing);
   }
 
   #oldest(): Append {

@@ -35,6 +35,9 @@ type Schedule struct {
 // SetSpacing sets T. Each change is a message to every client, so it should move in steps.
 func (s *Schedule) SetSpacing(spacing time.Duration) { s.spacing = spacing }
 
+// AddPackets counts some that came on none of its links.
+func (s *Schedule) AddPackets(count int) { s.packets += count }
+
 // TakePackets returns about how many packets clients have sent since it was last called.
 func (s *Schedule) TakePackets() int {
 	packets := s.packets

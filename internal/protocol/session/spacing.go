@@ -22,6 +22,9 @@ func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping boo
 	set.exchanges.SetSpacing(set.spacing.Now())
 }
 
+// NotePackets counts some that no session has seen.
+func (set *Set) NotePackets(count int) { set.exchanges.AddPackets(count) }
+
 // Spacing returns the node's spacing, which only the Set may change.
 func (set *Set) Spacing() *exchange.Spacing { return &set.spacing }
 

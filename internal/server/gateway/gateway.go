@@ -35,6 +35,8 @@ type Gateway struct {
 	DialNode func(ctx context.Context, addr string) (net.Conn, error)
 	// ClusterVersion returns that of the node's map, or 0. It may be replaced before the first call.
 	ClusterVersion func() api.ClusterVersion
+	// NoteMessage counts a message of appends, and returns the node's spacing. It may be replaced before the first call.
+	NoteMessage func() time.Duration
 
 	addr string
 	dial func(*guard.Pass) clientcore.LocalConn
@@ -54,6 +56,7 @@ type Gateway struct {
 func New(addr string, dial func(*guard.Pass) clientcore.LocalConn, reach func() node.Reach) *Gateway {
 	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}}
 	g.ClusterVersion = func() api.ClusterVersion { return 0 }
+	g.NoteMessage = func() time.Duration { return 0 }
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	g.thaw.ranAt = time.Now()

@@ -75,6 +75,7 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 			}
 		}
 		p.appends = true
+		p.noteMessage()
 		return p.startAppends(r)
 	})
 }
@@ -163,6 +164,8 @@ type pipeline struct {
 	price   int
 	results []result
 	needs   needs
+	// spacing is the node's, as of the last message of appends.
+	spacing time.Duration
 	// lately is what has had its outcome sent of late.
 	lately flow.Recent
 	// callersMark is the last that the caller has sent, if any.
@@ -204,6 +207,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	pulse := time.NewTimer(0)
 	defer pulse.Stop()
 	var receiveErr error
+	var gathering gathering
 	for receiveErr == nil || !p.idle() || !p.introduced {
 		pulseDue := false
 		var mark []byte
@@ -211,6 +215,10 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		case mark = <-p.marks:
 			pulseDue = true
 		case <-p.finished:
+			if gathering.goesOn(p) {
+				continue
+			}
+		case <-gathering.over:
 		case <-pulse.C:
 			pulseDue = true
 		case receiveErr = <-received:
@@ -222,6 +230,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		case <-ctx.Done():
 			return toStatus(ctx.Err())
 		}
+		gathering.over = nil
 		results := p.takeResults()
 		if len(results) == 0 && !pulseDue {
 			continue
@@ -457,6 +466,7 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	reach := p.gateway.reach()
 	leave := p.needs.mustLeave(reach, now)
 	cutOff := p.needs.isToldOfMinority(reach, now)
+	spacing := p.spacing
 	p.mu.Unlock()
 	if !p.stuckAt.IsZero() { // The call reads nothing more, and another node may have room.
 		if len(results) > 0 {
@@ -466,6 +476,7 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	}
 
 	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff || leave, StillServes: cutOff && !leave, Mark: mark}
+	message.SpacingUs = uint32(spacing.Microseconds())
 	if !p.introduced {
 		message.Node = p.gateway.addr
 		p.introduced = true

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -102,6 +103,8 @@ type pipeline[Body sized] struct {
 	wake   chan struct{}
 	// sheds is Config.Sheds.
 	sheds bool
+	// spacing is the node's last word, as a time.Duration.
+	spacing atomic.Int64
 
 	mu     sync.Mutex // guards the rest
 	closed bool
@@ -121,6 +124,7 @@ type pipeline[Body sized] struct {
 // A batch is the requests of one message, and what is true of them all.
 type batch[Body sized] struct {
 	bodies    []Body
+	bytes     int
 	timeoutMs uint32
 	mark      *[]byte
 	floor     uint64
@@ -183,6 +187,7 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 			return err
 		}
 		heard(message)
+		p.spacing.Store(int64(time.Duration(message.SpacingUs) * time.Microsecond))
 		if len(message.Mark) > 0 {
 			p.setMark(message.Mark)
 		}
@@ -193,17 +198,20 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 	}
 }
 
-// sendAll sends whatever has gathered while it sent the last message, and never waits for more.
+// sendAll sends whatever has gathered while it sent the last message, and waits for more only if the node asks for that.
 func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) error) {
 	for ctx.Err() == nil {
 		b := p.takeBatch()
-		if len(b.bodies) == 0 {
+		switch {
+		case len(b.bodies) == 0:
 			select {
 			case <-p.wake:
 			case <-ctx.Done():
 			}
-		} else if send(b) != nil {
+		case send(b) != nil:
 			return // The receiver learns why.
+		case b.bytes < api.FullExchangeBytes:
+			time.Sleep(time.Duration(p.spacing.Load()))
 		}
 	}
 }
@@ -244,7 +252,7 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 	if p.sheds {
 		mostBytes = sheddingBatchBytes
 	}
-	for size := 0; len(p.unsent) > 0 && len(p.sent) < p.window && len(b.bodies) < api.MaxManyRequests && size < mostBytes; p.next++ {
+	for ; len(p.unsent) > 0 && len(p.sent) < p.window && len(b.bodies) < api.MaxManyRequests && b.bytes < mostBytes; p.next++ {
 		r := p.unsent[0]
 		if r.mark != first.mark || r.deadline.Sub(first.deadline).Abs() > batchSpread {
 			break
@@ -260,7 +268,7 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		p.sent[p.next] = r
 		b.bodies = append(b.bodies, r.body)
-		size += r.body.SizeVT()
+		b.bytes += r.body.SizeVT()
 		timeout = min(timeout, time.Until(r.deadline))
 	}
 	b.floor, b.timeoutMs = p.floor(), uint32(max(timeout.Milliseconds(), 1))

@@ -17,6 +17,8 @@ FIRST_WINDOW = 64
 MESSAGE_APPENDS = 512
 # A field takes two bytes or more, so this keeps a message under a node's limit of 32,768 fields.
 MESSAGE_BYTES = 48 << 10
+# A message of this size is worth a packet of its own, so the next needn't keep to the node's spacing.
+FULL_MESSAGE_BYTES = 16 << 10
 # How far apart the deadlines in one message may be. All get the earliest.
 MESSAGE_SPREAD = 1.0
 # A node refuses an append that is a little over its limits. One far over them would end the whole call.
@@ -68,6 +70,9 @@ class Producer:
         self._first_window = FIRST_WINDOW
         # One of the appends up to this sequence is to a stream that the token may not write.
         self._suspects = 0
+        # The seconds that the node wants between small messages, and when the next may therefore go.
+        self._spacing = 0.0
+        self._next_at = 0.0
 
     def append(self, request: AppendRequest) -> asyncio.Future[WriteResponse]:
         size = request.ByteSize()
@@ -108,6 +113,7 @@ class Producer:
 
     def receive(self, message: Outcomes) -> None:
         self._mark = message.mark or self._mark
+        self._spacing = message.spacing_us / 1e6
         for outcome in message.outcomes:
             if not (append := self._sent.pop(outcome.index, None)):
                 continue  # Its time ran out.
@@ -125,6 +131,7 @@ class Producer:
         self._unsent.extendleft(reversed(self._sent.values()))
         self._sent.clear()
         self._next_index = 0
+        self._spacing = self._next_at = 0.0
         if why.code == "UNAUTHENTICATED":
             self._mark = b""  # Nothing is sent until a node takes the token again, so later appends are refused.
         if why.code != "PERMISSION_DENIED":
@@ -188,6 +195,8 @@ class Producer:
 
     async def next_message(self) -> AppendManyRequest:
         """Waits until some appends may be sent, and counts them as sent."""
+        if (wait := self._next_at - monotonic()) > 0:
+            await asyncio.sleep(wait)
         while not (self._mark and self._unsent and self._may_send(self._unsent[0], self._oldest())):
             self._changed.clear()
             await self._changed.wait()
@@ -211,6 +220,8 @@ class Producer:
             self._next_index += 1
             requests.append(append.request)
             size += append.size
+        if self._spacing and size < FULL_MESSAGE_BYTES:
+            self._next_at = monotonic() + self._spacing
         return AppendManyRequest(
             appends=requests,
             producer=self._name,
