@@ -75,6 +75,8 @@ type Detector struct {
 	// is when the last sync of any kind ended, on the host's clock.
 	testingDisk bool
 	syncedAt    time.Duration
+	// stallCountsUntil is when its last stall stops counting. See diskstall.go.
+	stallCountsUntil time.Duration
 	// news is set when the others should hear from us at once.
 	news    bool
 	changed bool

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// With fewer than leastPackets a second from clients, those are not what is scarce. Spacing them would only add a wait.
+	// With fewer than leastPackets a second of requests and records, packets are not what is scarce. A spacing would only add a wait.
 	leastPackets = 2000
 	// Clients are told of the spacing again when it has changed by one part in restateShare.
 	restateShare = 8
@@ -20,9 +20,9 @@ const (
 // mean, and a delay that it can't shorten, such as a noisy host's, costs only that much.
 type Spacing struct {
 	exact, stated time.Duration
-	// standingFor is how long the delay has been above its target.
-	standingFor time.Duration
-	packets     flow.Recent
+	// lateFor is how long the delay has been above its target. standingFor leaves out most of each long turn.
+	lateFor, standingFor time.Duration
+	packets              flow.Recent
 }
 
 // Now returns T.
@@ -31,15 +31,17 @@ func (s *Spacing) Now() time.Duration { return s.stated }
 // TurnGap returns the least time between the node's turns. Each costs a packet to every partner.
 func (s *Spacing) TurnGap() time.Duration { return s.stated / turnsPerSpacing }
 
-// Tick lets a step of time pass, in which clients have sent so many packets, and work has waited in queues for delay.
+// Tick lets a step of time pass, in which so many packets have come, and work has waited in queues for delay.
 func (s *Spacing) Tick(step, delay time.Duration, packets int) {
 	s.packets.Fade(step, timing.PacketMemory)
 	s.packets.Add(packets)
 	excess := delay - timing.SpaceAtDelay - s.TurnGap()
 	s.standingFor += min(step, timing.Tick) // One long turn is no standing queue.
+	s.lateFor += step
 	if excess <= 0 {
-		s.standingFor = 0
+		s.lateFor, s.standingFor = 0, 0
 	}
+	step = min(step, timing.LongestTick)
 	if s.standingFor >= timing.SpaceAfter && s.hasManyPackets() {
 		s.exact += scale(min(excess, timing.LongestExcess), step, timing.SpacingRises)
 	}
@@ -52,7 +54,7 @@ func (s *Spacing) Tick(step, delay time.Duration, packets int) {
 
 // MayDrain reports whether a queue may yet drain by the spacing alone. Rationing would add packets, and cut the work that is done.
 func (s *Spacing) MayDrain() bool {
-	return s.stated > 0 && s.standingFor < timing.SpacingDrains
+	return s.stated > 0 && s.lateFor < timing.SpacingDrains
 }
 
 func (s *Spacing) hasManyPackets() bool {

@@ -56,12 +56,12 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 	r := &set.rationing
 	was := r.gate.Rationing()
 	queueing, lag := set.detector.Queueing().Own, r.writeLag()
+	if !was && set.spacing.MayDrain() {
+		queueing = min(queueing, timing.RationAtDelay/2)
+	}
 	delay := max(queueing, lag/lagPerDelay)
 	if view := set.detector.View(); view.Member(view.Self).Said.Busy {
 		delay = max(queueing, lag) / lagPerDelay
-	}
-	if !was && set.spacing.MayDrain() {
-		delay = min(delay, timing.RationAtDelay/2)
 	}
 	if r.full = was && log.Backlog() > grantingBacklog; r.full {
 		delay = max(delay, 2*timing.TargetDelay)
@@ -90,8 +90,11 @@ func isDown(m *health.Member) bool {
 // IsRationing reports whether appends need credit.
 func (set *Set) IsRationing() bool { return set.rationing.gate.Rationing() }
 
-// NoteFollowed counts the records in an envelope as their writers did.
+// NoteFollowed counts the records in an envelope as their writers did, and its packet if a spacing would save some.
 func (set *Set) NoteFollowed(e *peer.Envelope) {
+	if len(e.Replicates)+len(e.Batches) > 0 {
+		set.NotePackets(1)
+	}
 	for i := range e.Replicates {
 		for _, r := range e.Replicates[i].Run.Records {
 			set.rationing.gate.Followed(len(r) + api.WriteOverhead)

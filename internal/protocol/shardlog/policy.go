@@ -39,6 +39,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	likely, sure := available || l.store.HasDetour(), l.isSureOfStore(now) && available
 	// A shard whose writer is silent is down already, so its recovery may run beside an election.
 	electing := !available && l.store.ExpectsLeader()
+	stalled := l.sharesStall(now)
 	var moves int
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
@@ -48,7 +49,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 			continue
 		}
 		change := cluster.Review(s.view(now))
-		if change.Reason == shardmap.NoReason {
+		if change.Reason == shardmap.NoReason || (stalled && s.blamesDisks(change)) {
 			s.troubleSince = 0
 			continue
 		}

@@ -13,3 +13,7 @@ const (
 	// LongestExcuse is the clients' default timeout.
 	LongestExcuse = 30 * time.Second
 )
+
+// DiskStall is how long a sync takes before its node suspects that other disks have stalled with its own. It goes on
+// doing so for as long afterwards. Stalls that begin or end this far apart therefore count as one. See shardlog/sharedstall.go.
+const DiskStall = StuckAfter / 2

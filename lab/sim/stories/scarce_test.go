@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -96,4 +97,49 @@ func (s *throng) expectNoSpacing() {
 	for _, n := range s.Nodes {
 		s.expect(n.Spacing() == 0, "%v has a spacing of %v", n, n.Spacing())
 	}
+}
+
+func TestTheSpacingEndsWithTheScarcity(t *testing.T) {
+	s := beginThrong(t, scarcePackets)
+	s.RunUntil(time.Second, func() bool { return s.Nodes[1].Spacing() > 20*time.Millisecond })
+	s.rate = throngRate / 20
+	s.Run(4 * time.Second)
+	s.expectNoSpacing()
+	_, longest := s.measure(500 * time.Millisecond)
+	s.expect(longest < 5*time.Millisecond, "an append waited %v", longest)
+}
+
+// Every envelope takes 20 ms more.
+func TestDistanceIsNoScarcity(t *testing.T) {
+	s := beginThrong(t, plentyOfPackets)
+	s.rate = throngRate / 100
+	s.Drop(func(m sim.Message) bool {
+		s.After(20*time.Millisecond, func() { s.Deliver(m) })
+		return true
+	})
+	s.Run(10 * time.Second) // A longer way passes for a queue until the shorter one is forgotten.
+	s.rate = throngRate
+	s.measure(500 * time.Millisecond)
+	s.expectNoSpacing()
+}
+
+// The shard's records reach no follower, so its writer answers none of its appends.
+func TestADeadShardHoldsUpNoOthersInItsExchanges(t *testing.T) {
+	s := beginThrong(t, scarcePackets)
+	s.Run(1500 * time.Millisecond)
+	dead := s.streams[0]
+	s.streams = s.streams[1:]
+	s.Drop(func(m sim.Message) bool {
+		m.Replicates = slices.DeleteFunc(m.Replicates, func(r peer.Replicate) bool { return r.Run.Shard == 0 })
+		return false
+	})
+	answered := 0
+	s.Every(20*time.Millisecond, func() {
+		for _, client := range s.clients[:20] {
+			client.Append(dead, client.Unique()).Then = func(*sim.Op) { answered++ }
+		}
+	})
+	_, longest := s.measure(700 * time.Millisecond)
+	s.expect(answered == 0 && s.Writer(0).Spacing() > 0, "the shard has answered %d appends, or its writer has no spacing", answered)
+	s.expect(longest < 100*time.Millisecond, "an append to another shard waited %v", longest)
 }
