@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/exchange"
-	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file has the sessions take part in exchanges, if their clients ask for that. See package exchange.
