@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/exchange"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file has the sessions take part in exchanges, if their clients ask for that. See package exchange.
@@ -19,6 +20,18 @@ func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping boo
 		set.spacing = exchange.Spacing{}
 	}
 	set.exchanges.SetSpacing(set.spacing.Now())
+	set.logSpacing()
+}
+
+func (set *Set) logSpacing() {
+	switch spacing := set.spacing.Now(); {
+	case spacing >= timing.NotableSpacing && !set.loggedSpacing:
+		set.loggedSpacing = true
+		set.host.Log.Info("spacing clients' packets: the network or the CPUs are nearly full", "spacing", spacing.Round(time.Millisecond))
+	case spacing == 0 && set.loggedSpacing:
+		set.loggedSpacing = false
+		set.host.Log.Info("clients' packets are no longer spaced")
+	}
 }
 
 // NotePackets counts some that no session has seen.

@@ -18,6 +18,8 @@ const (
 	SpacingDrains = time.Second
 	// PacketMemory is the time over which a node counts its clients' packets.
 	PacketMemory = 200 * time.Millisecond
+	// NotableSpacing is the least that is logged. A busy node has a shorter one now and then.
+	NotableSpacing = 10 * time.Millisecond
 	// LongestSpacing is well below the silence after which a client suspects its link.
 	LongestSpacing = 100 * time.Millisecond
 	// AckRides is a little less than the 40 ms for which Linux holds an acknowledgement back, for data to carry it.

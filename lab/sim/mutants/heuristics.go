@@ -11,7 +11,7 @@ import (
 
 // Heuristics lists the choices that only save time or work. Breaking one gives no
 // wrong answer, so the simulator's checkers can't notice. Each names a test that does.
-var Heuristics = slices.Concat(protocolHeuristics, healthHeuristics, clientHeuristics)
+var Heuristics = slices.Concat(protocolHeuristics, healthHeuristics, clientHeuristics, scarcityHeuristics)
 
 // A Heuristic is the edits that switch one heuristic off, and the test that must then fail.
 type Heuristic struct {
