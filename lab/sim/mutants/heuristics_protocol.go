@@ -13,7 +13,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"replace-after", "working shards are sealed to replace a follower while others still lack a writer",
 		story("TestShardsGetWritersBeforeAnyFollowerIsReplaced"), []Edit{
-			{"protocol/placement/replicas.go", "case s.follower(m).IdleFor < c.replaceAfter(m):", "case false:"},
+			{"protocol/placement/replicas.go", "case !m.SeemsDead() && s.follower(m).IdleFor < c.replaceAfter(m):", "case false:"},
 		}},
 	{"handover-after", "a returning node writes before clients have connected to it",
 		story("TestClientsAreConnectedToAReturningNodeBeforeItWrites"), []Edit{
