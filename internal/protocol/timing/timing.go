@@ -218,12 +218,8 @@ const (
 	// A busy subscription's batches are as far apart as a commit takes, within these limits.
 	ShortestBatchGap = 3 * time.Millisecond
 	LongestBatchGap  = 20 * time.Millisecond
-	// CatchUpStep is how often the rate of reads for watchers that are behind is adjusted.
-	// A step that begins over CatchUpTolerance late shows a busy node, and lowers the rate.
-	CatchUpStep      = time.Millisecond
-	CatchUpTolerance = 2 * time.Millisecond
-	// CatchUpBurst is the most time whose unused rate can be saved up.
-	CatchUpBurst = 8 * CatchUpStep
+	// CatchUpStep is how soon work goes on that was too much for one turn, or found a connection backlogged.
+	CatchUpStep = time.Millisecond
 	// KeepInMemory is the least time that a committed record stays in memory, to be
 	// resent to a follower or read by a watcher that resumes.
 	KeepInMemory = 4 * Sweep
@@ -357,6 +353,12 @@ const (
 	// RepairBurst is how much unused time repair may make up. Without it, the
 	// coarseness of ticks would keep repair below its rate.
 	RepairBurst = 20 * time.Millisecond
+	// RepairSpan is how much of their rate its pages may have in flight.
+	RepairSpan = 125 * time.Millisecond
+	// RepairQueue is how long its answers may queue at one peer, beyond twice the quickest answer's time.
+	RepairQueue = 40 * time.Millisecond
+	// RepairMemory is the time over which the status measures it.
+	RepairMemory = 5 * time.Second
 )
 
 // Retention. See shardmap/retention.go.
@@ -401,6 +403,12 @@ const (
 	ExcessLogGap = time.Minute
 	// ReportWaitAfter is how long a shard is down for want of a replica's reply before the status says so.
 	ReportWaitAfter = time.Second
+	// LongDrain is how long a node may run on after its drain began before the status asks what is to become of it.
+	LongDrain = time.Hour
+	// The status names a removed node for RemovedCallMemory after it has started. After a second
+	// start it does for RemovedLoopMemory, which outlasts Kubernetes's longest wait between two.
+	RemovedCallMemory = time.Minute
+	RemovedLoopMemory = 6 * time.Minute
 	// LossMemory is how long a loss stays in the status without being seen again.
 	LossMemory = 5 * time.Second
 )

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -35,11 +36,20 @@ func mapIfCached(f vfs.File) *mapping {
 		return nil
 	}
 	m := &mapping{bytes}
-	if absent, ok := absentPages(bytes[:info.Size()]); !ok || !readIn(f, absent) {
+	if absent, ok := m.absent(f); !ok || !readIn(f, absent) {
 		m.close()
 		return nil
 	}
 	return m
+}
+
+// absent returns the positions of the mapped file's pages that are not in the page cache.
+func (m *mapping) absent(f vfs.File) (pages []int64, ok bool) {
+	info, err := f.Stat()
+	if err != nil || info.Size() > int64(len(m.bytes)) {
+		return nil, false
+	}
+	return absentPages(m.bytes[:info.Size()])
 }
 
 // readIn brings a few pages into the page cache. Even a file that was just written
@@ -66,6 +76,9 @@ func (m *mapping) close() {
 func (m *mapping) gather(dst []byte, pieces []logfile.Piece) (ok bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { ok = recover() == nil }()
+	for _, p := range pieces { // They lie far apart, so each would be waited for in turn.
+		prefetch.Slice(m.bytes[p.Pos:][:p.Size])
+	}
 	for _, p := range pieces {
 		dst = dst[copy(dst, m.bytes[p.Pos:][:p.Size]):]
 	}

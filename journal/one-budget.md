@@ -1,0 +1,38 @@
+# All bulk flows share one budget, and give way before appends are rationed
+
+## The problem
+
+A review replayed another system's production report. On links of 10 Mbit/s, appends used a third, and twelve readers then fetched old events. Appends fell from 60 a second to 11, and waited up to 20 s. Only appends gave way to a full link: rationing cut them, the readers took what that freed, and it cut them again.
+
+There were four paces. Reads had none. Watches that were behind followed only late turns. Groups' backlogs had a bound on reads under way. Repair and followers followed the network, and took jitter for a queue.
+
+## What was built
+
+`flow.Budget` replaces them. A flow asks for a page, waits in a line, and says afterwards what it used. A place in line is a closure, and nothing polls.
+
+- **Shares.** A flow is one tenant's work of one kind, and those that wait get equal bytes. A crowd of a thousand gets what one reader gets.
+- **Two rates.** One is for the CPU, and is the watches' old pace. The other is for the links, and goes by the detector's pings.
+- **Whose link.** A node heeds its own link, unless it has lately fetched or answered through another node. Then it heeds the worst partner's. So a forwarder needs no budget of its own.
+- **A read is paced by its answer.** Only the page shows whether a read is small, so it is read first. A whole answer of up to 32 KiB leaves at once.
+- **An upload is paced at its socket**, and its timeout doesn't count those waits. Pacing the reads that gather it would still have sent 16 MiB in one burst. A directory as an archive is not paced.
+
+The links' rate has two modes. It grows e-fold in 60 ms until a queue has stood for 60 ms. From then on an integral controller holds the mean delay at one and a half times the usual one, and pages are 2 ms of the rate.
+
+## What was tried
+
+The stories of `backfill_test.go` have links of 20 Mbit/s, a calm p99 of 21 to 28 ms, and four seeds. "At first" is the p99 of a backfill's first 2 s.
+
+| design | at first | afterwards |
+| --- | --- | --- |
+| Start at 16 MiB/s with a burst of 1 MiB | 0.3 s to over 2 s, with rationing | up to 870 ms |
+| Start at 2 MiB/s with a burst of 256 KiB | 0.2 s to over 2 s | 32 to 565 ms |
+| And nodes tell each other that they fill a link | the same | 28 to 567 ms |
+| And first pages are 8 ms of the rate, and a long delay scales the rate down at once | 54 to 616 ms | 29 to 47 ms |
+| And the flows may add half to the usual delay, not two thirds | 54 to 530 ms | 26 to 43 ms |
+
+- **The start matters most.** One burst that begins a spell of rationing costs seconds, since appends then have a backlog of their own.
+- **A node on a shared link took the others' queue for jitter.** It had cut itself to the floor in vain, accepted the delay, and grew. The others then did the same, and the usual delay went from 4 ms to 11. Heartbeats now say `Filling`, and nobody accepts a delay while a partner does.
+- **A queue holds up heartbeats too.** Both partners were suspected for a tick, the delay read 0, and the rate grew on. A short delay now only takes back some of the time that a queue has stood.
+- **Learning the usual delay gradually** while the flows were cut stopped half-way: with a jitter of 10 ms the rate stayed at 1 MiB/s. It is now accepted at once, after half a second in vain.
+- **Real pings see less of a queue than appends do**, since the kernel keeps most of it in the sockets. With `backfill.json`, shortened, a mean of 1 ms more gave a p99 of 28 ms against a calm 5 to 9. With 0.3 ms it was 5 to 22, and the watchers needed 14 s in place of 10.
+- **A fixed share of the link's limit, with a probe each minute,** was not built. One false alarm would halve a repair for that minute.
