@@ -112,10 +112,10 @@ func (l *link) onOpening() {
 	l.openGate()
 }
 
-// spacing returns that of the link by which n is reached. Its answers may come that much later.
-func (n *node) spacing() time.Duration {
+// held returns how much later n's answers may come, for the spacing at both ends of its link.
+func (n *node) held() time.Duration {
 	if l := n.way(); l != nil {
-		return l.gate.spacing
+		return 2 * l.gate.spacing
 	}
 	return 0
 }

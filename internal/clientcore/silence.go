@@ -37,7 +37,7 @@ type vigil struct {
 
 // silentAt returns when n will have been quiet for too long.
 func (v *vigil) silentAt(n *node) time.Duration {
-	since := n.quietSince + n.spacing()
+	since := n.quietSince + n.held()
 	return min(max(since+v.patience, v.alarmEnds, v.rushEnds), since+rushPatiences*v.patience)
 }
 

@@ -25,11 +25,9 @@ type Link struct {
 	// askedIn is the schedule's count of flushes at the last request.
 	askedIn uint64
 
-	// owed has the requests that have had no answer, each with the number of its exchange, or with atOnce.
-	owed map[uint64]uint64
-	// ended counts the exchanges before this one, which has awaited requests left.
-	ended   uint64
-	awaited int
+	// awaited has the requests of the present exchange that have had no answer. prompt has
+	// those whose answers don't wait: they have missed their exchange, or belong to none.
+	awaited, prompt requests
 	// open is set from an exchange's first request until its answers are released, and openedAt is the end of that request's turn.
 	open     bool
 	openedAt time.Duration
@@ -45,8 +43,29 @@ type Link struct {
 	index int
 }
 
-// atOnce is the number of no exchange.
-const atOnce = 0
+// requests stands for some by their number and their lowest id, since a set would cost each a cache miss.
+// A client's ids rise, so any response from that id on is taken for an answer. If it is a new
+// subscription's delivery, some response leaves up to a spacing sooner or later than it should.
+type requests struct {
+	count  int
+	lowest uint64
+}
+
+func (r *requests) add(more requests) {
+	if r.count == 0 || (more.count > 0 && more.lowest < r.lowest) {
+		r.lowest = more.lowest
+	}
+	r.count += more.count
+}
+
+// take reports whether id may be one of them, and then counts it as answered.
+func (r *requests) take(id uint64) bool {
+	if r.count == 0 || id < r.lowest {
+		return false
+	}
+	r.count--
+	return true
+}
 
 // Join is for a client that has asked to be spaced, in its Hello.
 func (l *Link) Join(s *Schedule, conn Conn) { l.schedule, l.conn = s, conn }
@@ -58,8 +77,6 @@ func (l *Link) Leave() {
 		l.schedule = nil
 	}
 }
-
-func (l *Link) current() uint64 { return l.ended + 1 }
 
 // Asked must be told of each request, before it is served.
 func (l *Link) Asked(r *api.Request) {
@@ -81,15 +98,11 @@ func (l *Link) Asked(r *api.Request) {
 	case r.IsFlowControl(), r.WaitsForExchange() && !r.BeginsExchange(): // Any answer is held as a delivery is.
 		return
 	}
-	if l.owed == nil {
-		l.owed = map[uint64]uint64{}
-	}
+	l.awaited.add(requests{1, r.Id})
 	if !r.BeginsExchange() {
-		l.owed[r.Id] = atOnce
+		l.stopAwaiting() // Its answer could not be told from those of the earlier requests.
 		return
 	}
-	l.owed[r.Id] = l.current()
-	l.awaited++
 	l.open = true
 	l.touch()
 }
@@ -110,18 +123,20 @@ func (l *Link) Sending(id uint64, bytes int) {
 	}
 	l.heldBytes += bytes
 	l.touch()
-	if spacing == 0 {
-		l.owed, l.urgent = nil, true
-		return
-	}
-	exchange, isAnswer := l.owed[id]
-	delete(l.owed, id)
 	switch {
-	case exchange == l.current():
-		l.awaited--
-	case isAnswer, id == 0: // It has missed its exchange or has none, or is news such as routes.
+	case spacing == 0:
+		l.awaited, l.prompt = requests{}, requests{}
+		l.urgent = true
+	case l.awaited.take(id):
+	case id == 0 || l.prompt.take(id): // The former is news, such as routes.
 		l.urgent = true
 	}
+}
+
+// stopAwaiting ends the exchange. Its remaining answers leave as they come.
+func (l *Link) stopAwaiting() {
+	l.prompt.add(l.awaited)
+	l.awaited, l.open, l.openedAt = requests{}, false, 0
 }
 
 func (l *Link) touch() {
@@ -157,7 +172,7 @@ func (l *Link) dueAt() time.Duration {
 		return 0
 	case !l.open:
 		return l.heldAt + spacing
-	case l.awaited > 0: // One of them may be for a dead shard.
+	case l.awaited.count > 0: // One of them may be for a dead shard.
 		return l.openedAt + spacing
 	}
 	// If the client's next packet follows the answers soon enough, it carries TCP's acknowledgement of them.
@@ -170,7 +185,6 @@ func (l *Link) release() {
 	if l.holding {
 		l.conn.Release()
 	}
-	l.ended++
-	l.awaited, l.open, l.openedAt = 0, false, 0
+	l.stopAwaiting()
 	l.holding, l.urgent, l.heldBytes, l.heldAt = false, false, 0, 0
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	ms       = time.Millisecond
-	watchID  = 1000
+	watchID  = 1
 	ackBytes = 50
 )
 
@@ -83,41 +83,41 @@ func TestWhenResponsesLeave(t *testing.T) {
 		want    []packet
 	}{
 		"each at once, without a spacing": {0, func(r *rig) {
-			r.append(1, 2)
-			r.answer(1, ackBytes)
+			r.append(2, 3)
+			r.answer(2, ackBytes)
 			r.answer(watchID, ackBytes)
-		}, []packet{{0, []uint64{1}}, {0, []uint64{watchID}}}},
+		}, []packet{{0, []uint64{2}}, {0, []uint64{watchID}}}},
 		"with the last answer of their exchange": {spacing, func(r *rig) {
 			r.answer(watchID, ackBytes)
-			r.append(1, 2)
+			r.append(2, 3)
 			r.pass(3 * ms)
-			r.answer(2, ackBytes)
+			r.answer(3, ackBytes)
 			r.pass(2 * ms)
-			r.answer(1, ackBytes)
-		}, []packet{{5 * ms, []uint64{watchID, 2, 1}}}},
-		"without a dead shard's, which follows when it comes": {spacing, func(r *rig) {
-			r.append(1, 2)
 			r.answer(2, ackBytes)
+		}, []packet{{5 * ms, []uint64{watchID, 3, 2}}}},
+		"without a dead shard's, which follows when it comes": {spacing, func(r *rig) {
+			r.append(2, 3)
+			r.answer(3, ackBytes)
 			r.pass(50 * ms)
-			r.answer(1, ackBytes)
-		}, []packet{{spacing, []uint64{2}}, {50 * ms, []uint64{1}}}},
+			r.answer(2, ackBytes)
+		}, []packet{{spacing, []uint64{3}}, {50 * ms, []uint64{2}}}},
 		"without waiting for a parked hedge": {spacing, func(r *rig) {
-			r.Asked(&api.Request{Id: 1, Write: new(api.Write), Hedge: true})
+			r.Asked(&api.Request{Id: 2, Write: new(api.Write), Hedge: true})
+			r.append(3)
+			r.answer(3, ackBytes)
+		}, []packet{{0, []uint64{3}}}},
+		"late enough for the next packet to acknowledge them": {60 * ms, func(r *rig) {
 			r.append(2)
 			r.answer(2, ackBytes)
-		}, []packet{{0, []uint64{2}}}},
-		"late enough for the next packet to acknowledge them": {60 * ms, func(r *rig) {
-			r.append(1)
-			r.answer(1, ackBytes)
-		}, []packet{{60*ms - timing.AckRides, []uint64{1}}}},
+		}, []packet{{60*ms - timing.AckRides, []uint64{2}}}},
 		"after the spacing, if they are deliveries": {spacing, func(r *rig) {
 			r.answer(watchID, ackBytes)
 		}, []packet{{spacing, []uint64{watchID}}}},
 		"with a pong": {spacing, func(r *rig) {
 			r.answer(watchID, ackBytes)
-			r.Asked(&api.Request{Id: 1, Ping: true})
-			r.answer(1, ackBytes)
-		}, []packet{{0, []uint64{watchID, 1}}}},
+			r.Asked(&api.Request{Id: 2, Ping: true})
+			r.answer(2, ackBytes)
+		}, []packet{{0, []uint64{watchID, 2}}}},
 		"with routes": {spacing, func(r *rig) { r.answer(0, ackBytes) }, []packet{{0, []uint64{0}}}},
 		"once they fill a packet": {spacing, func(r *rig) {
 			r.answer(watchID, api.FullExchangeBytes)
