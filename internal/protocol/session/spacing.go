@@ -27,7 +27,7 @@ func (set *Set) logSpacing() {
 	switch spacing := set.spacing.Now(); {
 	case spacing >= timing.NotableSpacing && !set.loggedSpacing:
 		set.loggedSpacing = true
-		set.host.Log.Info("spacing clients' packets: the network or the CPUs are nearly full", "spacing", spacing.Round(time.Millisecond))
+		set.host.Log.Info("spacing clients' packets: the network or the CPUs are nearly full", "spacing", spacing)
 	case spacing == 0 && set.loggedSpacing:
 		set.loggedSpacing = false
 		set.host.Log.Info("clients' packets are no longer spaced")
