@@ -1,6 +1,6 @@
 # An overload takes over a minute to drain from a busy cluster
 
-**Open.** Rank 310: After an overload, appends can go on waiting for their timeout divided by the busiest node's spare share: 100 s at the default, if that node is 70% busy. A shorter timeout in the clients shortens that.
+**Open.** Rank 310: After an overload, appends can go on waiting for their timeout divided by the busiest node's spare share: 100 s at the default, if that node is 70% busy. A Go caller that would rather have some refused can set `AppendOptions.ShedAfter`. For others, a shorter timeout shortens that.
 
 **How it shows.** The benchmark of overloaded CPUs found it. In the simulator, the load is 70% of the capacity, but three times the capacity for 20 s. A minute later about 5,400 appends still wait.
 
@@ -17,5 +17,7 @@ The bench made it look worse. It held an append for up to D, and then gave it a 
 The real runs are one each, on a shared machine. In `cpus.json` the nodes carried 85,000 a second during the burst, which would give 34 s. That fell to 24,000 as the backlog shrank and one node ran out of it, so the best rate is not the C to plan with.
 
 **What was tried.** An independent review refused appends after 2 s without credit. `cpus.json` then drained in 29 s, but 5 of 597 seeds failed, and a flat limit also refuses a bulk writer that is content to wait. Doing so only once an append has timed out passed the seeds, and showed no sure gain. Newest first would break a stream's order.
+
+**What is mended.** With [`ShedAfter`](../shedding.md), the backlog is gone within about a second. It can't be the default, since a bulk producer makes the same calls and must wait. So the bound above still holds for callers that don't set it.
 
 **Tests.** `TestAnOverloadDrainsWithinItsBound` holds the cluster to the bound. `TestABusyClusterHasDrainedAMinuteAfterAnOverload` is expected to fail.
