@@ -365,7 +365,7 @@ func (c *cutter) finish(shard record.ShardID, floor disk.Floor) bool {
 	defer packs.cutting.Unlock()
 	c.pace.resume()
 	removal := packs.removalOf(shard)
-	if removal != c.sparedBy {
+	if c.sparedBy == nil || !removeTheSame(c.sparedBy, removal) {
 		c.entries = removal.Thin(c.entries)
 	}
 	if !c.replace(shard, floor, removal, nil) {
@@ -410,7 +410,7 @@ func (c *cutter) absorb(shard record.ShardID, floor disk.Floor, removal *record.
 			break
 		}
 		thinner := record.Thinner{Removal: removal}
-		opened, err := packs.openFile(before)
+		opened, err := packs.stream(before)
 		if err != nil || opened.Thin(&thinner, c.rest) != nil {
 			break // The scrub or a read will see to it.
 		}

@@ -48,11 +48,14 @@ func thinningBy(removal *record.Removal, first, end record.Offset) thinning {
 // Remove implements disk.History.
 func (s *Store) Remove(shard record.ShardID, removal *record.Removal) {
 	s.records.packs.inspect(shard, func(s *shardPacks) {
-		old := cmp.Or(s.removal, noRemoval)
-		// Trims that arrive late come with a higher Purged.
-		s.removal, s.purgeDue = removal, s.purgeDue || old.Purged != removal.Purged ||
-			!slices.Equal(old.Floors, removal.Floors) || !slices.Equal(old.Forgotten, removal.Forgotten)
+		s.purgeDue = s.purgeDue || !removeTheSame(cmp.Or(s.removal, noRemoval), removal)
+		s.removal = removal
 	})
+}
+
+// removeTheSame needn't compare the trims, since those that arrive late come with a higher Purged.
+func removeTheSame(a, b *record.Removal) bool {
+	return a.Purged == b.Purged && slices.Equal(a.Floors, b.Floors) && slices.Equal(a.Forgotten, b.Forgotten)
 }
 
 var noRemoval = new(record.Removal)

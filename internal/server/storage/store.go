@@ -34,7 +34,7 @@
 // Another writes the old records that repair copies, to files of their own (age.go).
 // A pool of readers finds records in the catalog (read.go), and copies them out of a
 // mapping if the file is in demand (mapping.go). A janitor saves sidecars, deletes
-// files and watches free space (janitor.go, excess.go, space.go). A packer moves older records
+// or recycles files and watches free space (janitor.go, recycle.go, excess.go, space.go). A packer moves older records
 // out of the log (packs.go). Checkpoints and Raft items have goroutines of their own, so
 // neither waits for the log. Packages logfile and pack have the formats.
 //

@@ -13,7 +13,8 @@
 // and kept in its name. It marks where a batch may begin, so that Scan can find
 // the batches after a damaged one, and no client can forge one inside a payload.
 // Checksums are CRC-32C, seeded with the salt and the position, so bytes that
-// belong to another file or another place never pass.
+// belong to another file or another place never pass. So anything may follow the
+// last batch, such as zeros, or the batches of a file that this one overwrites.
 //
 // An Index says where each record is. It is built in memory from batches, as
 // they are written or scanned, and is saved beside a closed file as its
