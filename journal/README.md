@@ -28,6 +28,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node with a bad link loses its shards within a second](bad-links.md)
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
+- [Packing takes half the CPU, and adds a tenth to the usual p99](cheap-packing.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
 - [CI runs in lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
@@ -93,6 +94,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
 - [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
+- [A batch overwrites its file, and seldom lengthens it](recycled-log-files.md)
 - [A relay outside the turn, on the forwarder's channels](relay.md)
 - [Retention, trims and deletions all leave stubs in the packs](removing-records.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)

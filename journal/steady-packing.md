@@ -1,5 +1,7 @@
 # Packing keeps pace with the log, and stands still during a failover
 
+[A later entry](cheap-packing.md) made packing cheaper, and overrules what this one says of gathering.
+
 **Problem.** With packing on, a silent node cost 208 to 481 ms, and without it 133 to 140 ([the measurement](measurements/failover-with-packs-and-socket-threads.md)).
 
 A pass began at 1 GiB of backlog, on all nodes within a few seconds of each other, and worked half of the time until it was done. At that share one goroutine packed 146,000 records a second, which is about what the busiest node takes. So that node could fall behind, and then stopped resting. Sorting and verifying a pack had no rests at all, and kept one of Go's processors for 10 to 20 ms. After the pass, the janitor freed sixteen files at 400 MB/s.

@@ -34,7 +34,7 @@ A profile agreed, at 0.21: `fdatasync` 0.08, `write` 0.04, indexing 0.03, encodi
   a millisecond (636 syncs a second, not 1,000), hence `select`.
 - **Recycling** was expected to win, since overwriting had synced about twice as fast as appending in an earlier test. It did in one run and not in
   the other, and both times it wrote a third more bytes. Our guess is that the kernel dirties a whole large folio of the old file for each small write;
-  we didn't confirm it. Dropped, and with it spare files and their accounting.
+  we didn't confirm it. Dropped, and with it spare files and their accounting. It has [since been built](recycled-log-files.md).
 - **Preallocation** made no difference that we could see.
 - **Writing sidecars in synced pieces of 256 KB**, so that the log never queues behind 3 MB, gave a p99 of 13.6, 11.6 and 9.0 ms against 15.5, 6.5
   and 14.6, on a busy machine. That shows nothing, so it was dropped. It is worth trying again on a quiet one.

@@ -260,7 +260,7 @@ func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) e
 		buf := cmp.Or(l.sidecarBuffer.Swap(nil), new([]byte))
 		b, sum := index.SidecarIn(*buf, f.salt, f.ends...)
 		err := l.dir.replace(f.sidecarName, b)
-		if len(b) <= keptSidecarBytes {
+		if index.End >= l.fileBytes && len(b) <= keptSidecarBytes { // Otherwise the next is not due soon.
 			l.sidecarBuffer.Store(&b)
 		}
 		if err == nil {
