@@ -22,7 +22,7 @@ var discard = slog.New(slog.DiscardHandler)
 // smallTuning gives many files, which are recycled, wide reads, no scrub and, on a real disk, mappings that come and go.
 var smallTuning = tuning{
 	fileBytes: 16 << 10, minFileAge: time.Hour, tick: 2 * time.Millisecond, scrubDelay: time.Hour, mapAfter: 2, mapFor: 5 * time.Millisecond,
-	longestSearch: time.Hour, mostSpares: 4, spareFor: 200 * time.Millisecond,
+	longestSearch: time.Hour, mostSpares: 4, spareFor: time.Hour,
 }
 
 // A machine is a Store on a file system that can crash, with the test's goroutine

@@ -21,6 +21,7 @@ import (
 
 // withPacks has each record packed within milliseconds, into packs of a few dozen records.
 func withPacks(m *machine) {
+	m.tuning.spareFor = 200 * time.Millisecond
 	m.tuning.packAfter, m.tuning.packAtBytes, m.tuning.passBytes, m.tuning.packBytes = 10*time.Millisecond, 1, 1<<20, 4<<10
 }
 

@@ -32,8 +32,7 @@ type recycler struct {
 const firstRecycled = 1 << 14 // From here on, offsets take three bytes.
 
 func newRecycler(t *testing.T, configure ...func(*machine)) *recycler {
-	keepsSpares := func(m *machine) { m.tuning.spareFor = time.Hour }
-	return &recycler{machine: newMachine(t, append([]func(*machine){keepsSpares}, configure...)...)}
+	return &recycler{machine: newMachine(t, configure...)}
 }
 
 func payloadAt(offset record.Offset) []byte { return fmt.Appendf(nil, "%3000d.", offset) }
@@ -221,7 +220,6 @@ func TestDroppedEventsLeaveSparesAndTails(t *testing.T) {
 	for name, then := range map[string]func(*recycler){
 		"tight disk": short(15 << 20),
 		"full disk":  short(4 << 20),
-		"restart":    func(r *recycler) { r.restart() },
 		"power cut": func(r *recycler) {
 			r.cutPower()
 			r.store.Drop(nil)
@@ -246,10 +244,22 @@ func TestDroppedEventsLeaveSparesAndTails(t *testing.T) {
 
 func TestALogThatFallsIdleGivesUpItsSparesAndItsTail(t *testing.T) {
 	t.Parallel()
-	r := newRecycler(t, onRealDisk, func(m *machine) { m.tuning.spareFor = 3 * time.Second })
+	r := newRecycler(t, func(m *machine) { m.tuning.spareFor = 4 * time.Second })
 	r.beginInSpare(1)
 	r.awaitErasure()
-	r.eventually("only the last batch is left", func() bool { return len(r.contents(r.runs[len(r.runs)-1].path)) == r.runs[len(r.runs)-1].end })
+}
+
+func TestAStoppedStoreLeavesNoSpareAndNoTail(t *testing.T) {
+	t.Parallel()
+	r := newRecycler(t, onRealDisk)
+	r.beginInSpare(1)
+	r.stop()
+	last := r.runs[len(r.runs)-1]
+	if size, spares := len(r.contents(last.path)), r.files(logDir, freeSuffix); size != last.end || len(spares) > 0 {
+		t.Fatalf("%d bytes of batches take %d, beside %v", last.end, size, spares)
+	}
+	r.start()
+	r.wantRetained()
 }
 
 func TestATailStaysWhileItMayBeALastCopy(t *testing.T) {
