@@ -44,6 +44,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
 - [Finishing the archive](finishing-the-archive.md)
+- [Five replicas: tried, and not built](five-replicas.md)
 - [Appends wait in the clients, for credit that a node grants by the delay of replication](flow-control.md)
 - [Records, envelopes and clusters that can grow](formats-that-can-grow.md)
 - [Forwarding, in place of tunnels](forwarding.md)
@@ -75,6 +76,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A client that reaches two histories carries signed notices between them](notices-of-histories.md)
 - [Making old epochs cheap](old-epochs.md)
 - [The oldest release that runs](oldest-release.md)
+- [All bulk flows share one budget, and give way before appends are rationed](one-budget.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Of two histories that have heard of each other, the later one serves](one-history-serves.md)
 - [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)
