@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -22,7 +23,7 @@ func floorsAt(offset record.Offset) []disk.Floor {
 }
 
 func TestDropEmptiesAQuietLog(t *testing.T) {
-	m, log := newMachine(t), disktest.NewLog(1)
+	m, log := newMachine(t, func(m *machine) { m.tuning.spareFor = time.Second }), disktest.NewLog(1)
 	log.Fill(t, m, 210)
 	m.store.Drop(floorsAt(1 << 40))
 	m.eventually("every file has gone", func() bool { return len(m.files(logDir, "")) == 0 && m.store.Usage().Bytes == 0 })
