@@ -67,7 +67,7 @@ var limits = [classes]struct{ queued, turn int }{
 	appends:         {16 << 20, 768 << 10},
 	forwardedReads:  {64 << 20, 512 << 10},
 	forwardedWrites: {64 << 20, 768 << 10},
-	bulk:            {16 << 20, 1 << 20},
+	bulk:            {32 << 20, 1 << 20},
 }
 
 // inputOverhead is added to an input's size, so that small ones are bounded too.
