@@ -111,6 +111,8 @@ const longestKeyWait = 25 * time.Second
 const (
 	// slowAnswer is a Want's round trip that shows a queue on the way, which is then sent less at a time.
 	slowAnswer = 250 * time.Millisecond
+	// overloadBelieved is how long a grant's word holds that an overload is a lasting one. The next may be seconds away.
+	overloadBelieved = 5 * time.Second
 	// lastCall is the most time before its deadline at which a write that has waited in line is given up.
 	lastCall = time.Second
 	// strayPatience is how long a write waits for an old writer's answer to an earlier attempt. See stray.go.

@@ -15,12 +15,27 @@ const lagPerSpacingDelay = 2
 // TickSpacing measures the delay for the last step of time. A node that is stopping holds nothing back.
 func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
 	delay := max(set.detector.Queueing().Least, set.rationing.writeLag()/lagPerSpacingDelay)
-	set.spacing.Tick(min(step, timing.LongestTick), delay, set.exchanges.TakePackets()+relayedPackets)
+	set.spacing.Tick(step, delay, set.exchanges.TakePackets()+relayedPackets)
 	if stopping {
 		set.spacing = exchange.Spacing{}
 	}
 	set.exchanges.SetSpacing(set.spacing.Now())
+	set.logSpacing()
 }
+
+func (set *Set) logSpacing() {
+	switch spacing := set.spacing.Now(); {
+	case spacing >= timing.NotableSpacing && !set.loggedSpacing:
+		set.loggedSpacing = true
+		set.host.Log.Info("spacing clients' packets: the network or the CPUs are nearly full", "spacing", spacing)
+	case spacing == 0 && set.loggedSpacing:
+		set.loggedSpacing = false
+		set.host.Log.Info("clients' packets are no longer spaced")
+	}
+}
+
+// NotePackets counts some that no session has seen.
+func (set *Set) NotePackets(count int) { set.exchanges.AddPackets(count) }
 
 // Spacing returns the node's spacing, which only the Set may change.
 func (set *Set) Spacing() *exchange.Spacing { return &set.spacing }
