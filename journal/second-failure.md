@@ -40,6 +40,23 @@ We considered recording in the map that a follower is out from some offset, as K
 Our first form filled the place again as `ReplicaMovingHome`. The writer then waited 2.5 s for clients to connect before it handed the shard back, though the cluster needed that node's CPU. After a stall of 2 s, the typical p99 of `TestABusyClusterSoonGivesWorkBack` rose to 663 ms, where the story allows 520.
 A home that returns to its empty place now counts as a follower that was left behind, which gives 495 ms. A node that keeps failing gets a stand-in from its fourth strike, or each return would cost two epochs.
 
+## The sweep
+
+Cells without a long fault are untouched, since no stall there lasts 650 ms. These are the busy ones that have one, on the sweep's three seeds, before and after. Each passes against its control, which drops a dead follower too.
+
+| cell | p99, ms | longest wait, ms | epochs |
+| --- | --- | --- | --- |
+| 5n-3z-load50-stall60s-frozen | 230, **499** | 993, **2,071** | 425, 411 |
+| 5n-0z-load70-calm-frozen | 41, 58 | 143, 254 | 145, 224 |
+| 5n-0z-load80-calm-frozen | 338, 385 | 995, 1,175 | 143, 228 |
+| 9n-3z-load70-calm-frozen | 50, 58 | 305, 358 | 80, 129 |
+| 9n-3z-load50-stall60s-throttled | 99, 100 | 634, **1,799** | 283, 293 |
+| 5n-0z-load50-calm-throttled, before the fix above | 67, 53 | 508, 508 | 180, 357 |
+| 5n-0z-load70-calm-throttled, likewise | 925, 587 | 2,285, 1,281 | 259, 535 |
+
+So the frozen cells are worse, where we wanted them no worse. The drop itself is not the cause: on four clusters at 70%, played with and without it, the longest waits of each quarter second were about the same until the node came back. After that one cluster was worse, and one better.
+The first and fifth cells have stalls too, and room at times, so they get their stand-ins a second sooner. We have not traced them. The sweep also counts an empty place as a lack of replicas, for 20% of a frozen run, where it had counted the frozen node as one.
+
 ## Costs
 
 - A stall of 0.65 to 1.5 s now costs each of the node's shards two epochs, where it cost none. One of up to 2 s moves a vote. The stalls of `noisy.json`, `hiccups.json` and the simulator's noise are at most 300 ms.
@@ -54,4 +71,5 @@ A home that returns to its empty place now counts as a follower that was left be
 | --- | --- |
 | `TestAVoterKeepsItsVoteThroughAShortPause` | The pause is 0.5 s, and was 1 s. The old one contradicts the amended promise. |
 | `TestVotersThatGiveWayStandIfNobodyElseCanWin` | Its voter is down for 0.45 s, and was for 0.8 s. It must still vote when it is back. |
+| `TestANodeThatStartsOrJoinsHoldsNoLease` | The node starts 200 ms sooner, and its answers about tokens are held until the same moment. Its absence had held the lease for 300 ms, just what earns a grace, so the story passed by the phase of a sweep. A stop that takes longer made it fail on 3 seeds of 10. |
 | `TestAStandInDoesNotWaitForALimpingSource` | It waits until every node has named the slow disk, and no longer for 3 s. The stand-in now comes before that verdict. It passes on ten seeds, of which one had failed. |

@@ -223,10 +223,11 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 			}
 			s.Run(10 * time.Second)
 			s.client.Register(billing, "dead", time.Second).Must()
-			s.Run(800 * time.Millisecond)
+			// The stopped node's absence holds the lease from 500 ms on, and would rightly earn it a grace from 800.
+			s.Run(600 * time.Millisecond)
 			late := s.Hold(tokenAnswers)
 			start(s, stopped)
-			s.Run(300 * time.Millisecond)
+			s.Run(500 * time.Millisecond)
 			late.Release()
 			s.Run(time.Second) // It expires after 1.75 s if no node starts, and after 4.4 s if it is held.
 			s.expect(s.countExpiries() == 1, "the lease was held")

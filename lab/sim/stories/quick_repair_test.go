@@ -49,8 +49,14 @@ func TestRepairOverALongWayHasManyPacksInFlight(t *testing.T) {
 
 // The peer's newest pack has records that the new disk has taken as a follower, so it goes by a page.
 func TestAPageOfRepairEndsAboveThePacksThatCanBeCopied(t *testing.T) {
+	for _, gap := range []int{95, 98} { // One of them may end just where a pack does.
+		t.Run(fmt.Sprint(gap), func(t *testing.T) { repairBelowAHeldPack(t, gap) })
+	}
+}
+
+func repairBelowAHeldPack(t *testing.T, gap int) {
 	s := begin(t, sim.Config{Shards: 1, PackRecords: 10})
-	events := s.saveMany(95)
+	events := s.saveMany(gap)
 	_, _, n := s.cast()
 	held := s.Hold(all(from(n), func(m sim.Message) bool {
 		return slices.ContainsFunc(m.Fetches, func(f peer.Fetch) bool { return f.Lacks != nil })
