@@ -93,6 +93,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Producers in pipelines](producers-in-pipelines.md)
 - [Where the protocol departs from the paper design](protocol.md)
 - [Proving a disk after a crash](proving-a-disk-after-a-crash.md)
+- [Repair at hundreds of megabytes a second](quick-repair.md)
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
 - [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
