@@ -54,7 +54,7 @@ func (n *node) sendScouts() {
 	for i := 0; i < len(s.nodes) && sent < scoutsAtOnce; i++ {
 		s.rotation++
 		l := s.nodes[s.rotation%len(s.nodes)].link
-		if !l.healthy() || (onlyMain && l != main) || slices.ContainsFunc(n.scouts, func(sc *scout) bool { return sc.link == l }) {
+		if !l.healthy() || (onlyMain && l != main) || n.isScoutedBy(l) {
 			continue
 		}
 		sc := new(scout)
@@ -65,6 +65,10 @@ func (n *node) sendScouts() {
 		l.sendProbe() // The link answers for this. A scout's silence may be n's.
 		sent++
 	}
+}
+
+func (n *node) isScoutedBy(l *link) bool {
+	return slices.ContainsFunc(n.scouts, func(sc *scout) bool { return sc.link == l })
 }
 
 func (s *Session) workWaitsFor(n *node) (waits bool) {

@@ -23,6 +23,8 @@ const (
 	widenInterval = 500 * time.Millisecond
 	// directAfter is how often a node that is reached by a detour is tried directly again.
 	directAfter = 5 * time.Second
+	// twinStay is the least time between moves to a twin that has answered a ping sooner. See twin.go.
+	twinStay = 5 * time.Second
 	// exchangeLasts is the time that an exchange of notices gets. See notices.go.
 	exchangeLasts = 5 * time.Second
 )

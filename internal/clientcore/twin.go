@@ -32,6 +32,8 @@ type twins struct {
 	main int
 	// leavesFirst is Config.LeavesFirstNode, until it has.
 	leavesFirst bool
+	// staysUntil is when work may next move for no better reason than a comparison of pings.
+	staysUntil time.Duration
 	// repeats counts the dials in a row that have found the other link's node.
 	repeats int
 }
@@ -89,6 +91,11 @@ func (l *link) compareWithTwin(now time.Duration) time.Duration {
 		return Never
 	}
 	s, twin := l.s, l.twin()
+	// Nodes that space their clients are all late now and then. A client that moved for it
+	// would add all its watches and writes to their load. If its node is dead, the routes will say so.
+	if l.gate.spacing > 0 || now < s.twins.staysUntil {
+		return Never
+	}
 	if s.world.LastByte != nil {
 		l.silentSince = max(l.silentSince, s.world.LastByte(l.id))
 	}
@@ -99,6 +106,7 @@ func (l *link) compareWithTwin(now time.Duration) time.Duration {
 		l.sendProbe()
 		twin.sendProbe()
 	case silence >= twinPatiences*patience:
+		s.twins.staysUntil = now + twinStay
 		l.leaveForTwin(errSilent)
 	}
 	return now + s.vigil.patience
@@ -124,9 +132,7 @@ func (s *Session) leaveRelievedTwin() {
 		if !l.healthy() || !l.twin().healthy() || !slices.ContainsFunc(s.members, func(m *node) bool { return m.via == l }) {
 			continue
 		}
-		member := s.node(l.member)
-		failing := member.lostShard && l.waiting() && s.world.Now()-l.silentSince >= shortestPatience
-		if failing || (!s.isWriter(member) && s.isWriter(s.node(l.twin().member))) {
+		if !s.isWriter(s.node(l.member)) && s.isWriter(s.node(l.twin().member)) {
 			l.leaveForTwin(errRelieved)
 		}
 	}
@@ -146,6 +152,8 @@ func (l *link) passToTwin() {
 			if n.via == l {
 				n.via = twin
 				n.forgetWay()
+			} else if n.isScoutedBy(l) {
+				n.seekDetourNow()
 			}
 		}
 	}

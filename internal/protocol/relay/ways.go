@@ -116,7 +116,7 @@ func (s *stream) shouldLeave() bool {
 	r, w := s.caller.relay, s.way()
 	hop, target := r.members[w.hop], r.members[w.target]
 	suspected := hop == nil || !hop.Reachable
-	if !suspected && (w.lane != peer.ForwardedRenewals || r.outlook.View.Overloaded()) {
+	if !suspected && (w.lane != peer.ForwardedRenewals || r.isStrained()) {
 		return false
 	}
 	if s.caller.SecondHop {
@@ -237,11 +237,16 @@ func (r *Relay) bypass() {
 	}
 }
 
+// isStrained reports whether every way is likely to be slow. Leaving one ends its requests, and holds up their clients' other work.
+func (r *Relay) isStrained() bool {
+	return r.outlook.Spacing > timing.ChannelKeepalive/4 || r.outlook.View.Overloaded()
+}
+
 // controlLaneWorks reports whether heartbeats are on time, so that a silent channel may be its own
 // lane's fault. While most nodes are overloaded every lane is slow, and heartbeats must keep theirs.
 func (r *Relay) controlLaneWorks(addr string) bool {
 	m := r.members[addr]
-	return m != nil && m.Punctual() && !r.outlook.View.Overloaded()
+	return m != nil && m.Punctual() && !r.isStrained()
 }
 
 func (r *Relay) forgetFailures() {

@@ -60,6 +60,10 @@ var clientHeuristics = []Heuristic{
 		story("TestARelayedClientWaitsLittleLongerForASilentNodeThanADirectOne"), []Edit{
 			{"clientcore/routes.go", "s.leaveRelievedTwin()", ""},
 		}},
+	{"stay-with-late-relay", "while packets or CPU are scarce, clients go from relay to relay with all their watches and writes",
+		story("TestScarcePacketsMakeARelaysBatchesGrow"), []Edit{
+			{"clientcore/twin.go", "if l.gate.spacing > 0 || now < s.twins.staysUntil {", "if false {"},
+		}},
 	{"one-relay", "a client's work goes by both twins, in more packets, and the loss of either holds it up",
 		story("TestARelayedClientSendsAllItsWorkByOneNode"), []Edit{
 			{"clientcore/detour.go", "main.healthy() && !n.scoutsWidely", "false"},

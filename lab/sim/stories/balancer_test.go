@@ -130,6 +130,21 @@ func TestScarcePacketsMakeARelaysBatchesGrow(t *testing.T) {
 	p99, _ := s.measure(500 * time.Millisecond)
 	atMost(s.story, "99th percentile of the waits", p99, 100*time.Millisecond)
 
+	// Clients that left a relay for being late would add all their watches and writes to the load.
+	late := s.Nodes[1]
+	relayedIn := func(d time.Duration) uint64 {
+		before := late.Status().Counters["request_forwarded"]
+		s.Run(d)
+		return late.Status().Counters["request_forwarded"] - before
+	}
+	before := relayedIn(200 * time.Millisecond)
+	late.Overload()
+	s.Run(150 * time.Millisecond)
+	late.CatchUp()
+	s.Run(200 * time.Millisecond)
+	after := relayedIn(200 * time.Millisecond)
+	s.expect(after > before*2/3, "a relay that was late passes on %d requests, in place of %d", after, before)
+
 	s.Unplug(s.Nodes[0])
 	_, longest := s.measure(time.Second)
 	atMost(s.story, "wait for the loss of a node", longest, 250*time.Millisecond)
