@@ -76,7 +76,7 @@ func TestHelpCountsAsWorkButNeedsNoThread(t *testing.T) {
 		t.Errorf("%d socket threads are at work, and helped is %v: want 1 that is helped", working, c.helped.Load())
 	}
 	for range idleWindows {
-		c.sockets.add(countWindow * 3 / 10)
+		c.sockets.add(countWindow * 2 / 10)
 		c.turns.add(countWindow * 3 / 10)
 		working = c.next(working, countWindow)
 	}
