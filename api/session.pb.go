@@ -2349,6 +2349,8 @@ type Admin struct {
 	Status bool                   `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The address of a node to move everything off.
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The address of a node whose drain is called off. It needs cluster version 4.
+	Undrain string `protobuf:"bytes,300,opt,name=undrain,proto3" json:"undrain,omitempty"`
 	// The address of a node that is gone for good. The answer is CONFLICT while it runs or,
 	// without force, while it may hold a last copy or an absent member may take it for a voter.
 	Remove string `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
@@ -2460,6 +2462,13 @@ func (x *Admin) GetStatus() bool {
 func (x *Admin) GetDrain() string {
 	if x != nil {
 		return x.Drain
+	}
+	return ""
+}
+
+func (x *Admin) GetUndrain() string {
+	if x != nil {
+		return x.Undrain
 	}
 	return ""
 }
@@ -3273,6 +3282,8 @@ type Response struct {
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
 	// With the answer to a Want, from a node that rations: credit for appends of this cost.
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
+	// With granted: the node has rationed for seconds, and no fault explains that. Its clients' backlogs may never drain.
+	LastingOverload bool `protobuf:"varint,51,opt,name=lasting_overload,json=lastingOverload,proto3" json:"lasting_overload,omitempty"`
 	// With id 0, if the Hello had spaced: the node is short of packets or CPU, or with 0 no longer is. Send it
 	// one packet in so many microseconds, and wait for an answer before the next, for up to three times as long.
 	// Renewals, pings, hedges and credit need not wait. The node may hold an answer for this long, and a delivery for twice that.
@@ -3659,6 +3670,13 @@ func (x *Response) GetGranted() uint32 {
 		return *x.Granted
 	}
 	return 0
+}
+
+func (x *Response) GetLastingOverload() bool {
+	if x != nil {
+		return x.LastingOverload
+	}
+	return false
 }
 
 func (x *Response) GetSpacingUs() uint32 {
@@ -4321,6 +4339,10 @@ type NodeStatus struct {
 	Overloaded bool `protobuf:"varint,68,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// How many shards this node lacks something of. repair_backlog counts only records.
 	RepairShards uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
+	// As in NodeSummary.
+	RepairBytesPerSecond uint64 `protobuf:"varint,300,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	RepairLimitedBy      string `protobuf:"bytes,301,opt,name=repair_limited_by,json=repairLimitedBy,proto3" json:"repair_limited_by,omitempty"`
+	RepairLeftMs         uint64 `protobuf:"varint,302,opt,name=repair_left_ms,json=repairLeftMs,proto3" json:"repair_left_ms,omitempty"`
 	// The version of a map whose voters are those on this node's disk.
 	SavedMapVersion uint64 `protobuf:"varint,129,opt,name=saved_map_version,json=savedMapVersion,proto3" json:"saved_map_version,omitempty"`
 	// No longer set.
@@ -4591,6 +4613,27 @@ func (x *NodeStatus) GetOverloaded() bool {
 func (x *NodeStatus) GetRepairShards() uint32 {
 	if x != nil {
 		return x.RepairShards
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRepairBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RepairBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRepairLimitedBy() string {
+	if x != nil {
+		return x.RepairLimitedBy
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRepairLeftMs() uint64 {
+	if x != nil {
+		return x.RepairLeftMs
 	}
 	return 0
 }
@@ -5511,11 +5554,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xc4\n" +
+	"\b_history\"\xdf\n" +
 	"\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
-	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
+	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x19\n" +
+	"\aundrain\x18\xac\x02 \x01(\tR\aundrain\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x14\n" +
 	"\x05force\x18\x1d \x01(\bR\x05force\x12\x1f\n" +
 	"\vaccept_loss\x18\x04 \x01(\bR\n" +
@@ -5609,7 +5653,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xab\x10\n" +
+	"\x06_maker\"\xd6\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5665,7 +5709,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
-	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12\"\n" +
+	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12)\n" +
+	"\x10lasting_overload\x183 \x01(\bR\x0flastingOverload\x12\"\n" +
 	"\n" +
 	"spacing_us\x182 \x01(\rH\x01R\tspacingUs\x88\x01\x01\x122\n" +
 	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12<\n" +
@@ -5755,7 +5800,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x92\x10\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x9e\x11\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5791,7 +5836,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18D \x01(\bR\n" +
 	"overloaded\x12#\n" +
-	"\rrepair_shards\x18E \x01(\rR\frepairShards\x12+\n" +
+	"\rrepair_shards\x18E \x01(\rR\frepairShards\x126\n" +
+	"\x17repair_bytes_per_second\x18\xac\x02 \x01(\x04R\x14repairBytesPerSecond\x12+\n" +
+	"\x11repair_limited_by\x18\xad\x02 \x01(\tR\x0frepairLimitedBy\x12%\n" +
+	"\x0erepair_left_ms\x18\xae\x02 \x01(\x04R\frepairLeftMs\x12+\n" +
 	"\x11saved_map_version\x18\x81\x01 \x01(\x04R\x0fsavedMapVersion\x12&\n" +
 	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
 	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x12\x1b\n" +

@@ -6,8 +6,10 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -25,7 +27,8 @@ const (
 
 // rationing is the node's side.
 type rationing struct {
-	gate flow.Gate
+	gate     flow.Gate
+	overload flow.Overload
 	// writeLag is Config.WriteLag.
 	writeLag func() time.Duration
 	// full is set while the pending writes leave no room for more.
@@ -53,17 +56,18 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 	r := &set.rationing
 	was := r.gate.Rationing()
 	queueing, lag := set.detector.Queueing().Own, r.writeLag()
+	if !was && set.spacing.MayDrain() {
+		queueing = min(queueing, timing.RationAtDelay/2)
+	}
 	delay := max(queueing, lag/lagPerDelay)
 	if view := set.detector.View(); view.Member(view.Self).Said.Busy {
 		delay = max(queueing, lag) / lagPerDelay
-	}
-	if !was && set.spacing.MayDrain() {
-		delay = min(delay, timing.RationAtDelay/2)
 	}
 	if r.full = was && log.Backlog() > grantingBacklog; r.full {
 		delay = max(delay, 2*timing.TargetDelay)
 	}
 	r.gate.Tick(now, min(step, timing.LongestTick), delay)
+	r.overload.Tick(step, r.gate.Rationing(), set.detector.View().Count(isDown))
 	if is := r.gate.Rationing(); is && !was {
 		set.logRationing("replication_delay", queueing, "request_delay", lag)
 	} else if was && !is {
@@ -79,11 +83,18 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 	}
 }
 
+func isDown(m *health.Member) bool {
+	return m.State == shardmap.Active && (!m.Usable || m.Said.Stuck)
+}
+
 // IsRationing reports whether appends need credit.
 func (set *Set) IsRationing() bool { return set.rationing.gate.Rationing() }
 
-// NoteFollowed counts the records in an envelope as their writers did.
+// NoteFollowed counts the records in an envelope as their writers did, and its packet if a spacing would save some.
 func (set *Set) NoteFollowed(e *peer.Envelope) {
+	if len(e.Replicates)+len(e.Batches) > 0 {
+		set.NotePackets(1)
+	}
 	for i := range e.Replicates {
 		for _, r := range e.Replicates[i].Run.Records {
 			set.rationing.gate.Followed(len(r) + api.WriteOverhead)
@@ -120,6 +131,7 @@ func (s *Session) noteAppend(cost int) {
 	c := &s.credits
 	gate := &set.rationing.gate
 	set.detector.NoteAppend()
+	set.rationing.overload.Took()
 	if c.appendedAt = set.tickedAt; !gate.Rationing() {
 		gate.Took(cost, false)
 		return
@@ -156,5 +168,5 @@ func (s *Session) want(r *api.Request) {
 
 func (s *Session) grant(cost int) {
 	s.credits.unspent += cost
-	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost))})
+	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost)), LastingOverload: s.set.rationing.overload.IsLasting()})
 }
