@@ -30,6 +30,9 @@ func TuneRuntime() (release func()) {
 	given := cpus()
 	spareProcessors = 2
 	runtime.GOMAXPROCS(given + spareProcessors)
+	if os.Getenv("K_NOGC") != "" {
+return memory.Tune(1500<<20, time.Minute)
+}
 	return memory.Tune(garbageBytes, collectEvery)
 }
 

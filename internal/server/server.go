@@ -173,7 +173,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	defer closeStamps()
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
-		Post: l.inbox.post, Stamps: stamps,
+		Post: func(f func()) { l.inbox.post(f); l.poller.Hurry() }, Stamps: stamps,
 		Fail: func(err error) { l.end(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
 	})
 	if err != nil {

@@ -144,7 +144,7 @@ func (c *crew) next(working int, elapsed time.Duration) int {
 	c.sockets.endWindow(elapsed)
 	c.links.endWindow(elapsed)
 	c.turns.endWindow(elapsed)
-	needed := min(int(math.Ceil(c.sockets.load/socketShare)), c.most)
+	needed := min(int(math.Ceil(c.sockets.load/kShare)), c.most)
 	if c.sockets.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0
 	}

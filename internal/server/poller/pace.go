@@ -93,6 +93,9 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 	p.waited = 0
 	gap := gapFor(float64(p.frames.Swap(0))/windows, crowded, helped)
 	if crowded && helped {
+ gap = kRG
+}
+if crowded && helped && kStretch>0 {
 		gap = time.Duration(float64(gap) * stretchFor(p.starved))
 	}
 	p.gap.Store(int64(gap))
@@ -110,7 +113,7 @@ func stretchFor(starved float64) float64 {
 func (p *Poller) turnGap() time.Duration {
 	gap := time.Duration(p.pace.gap.Load())
 	if p.crew.working.Load() > 0 {
-		return gap / turnsPerRound
+		return gap * kTG / kRG
 	}
 	return gap
 }

@@ -27,6 +27,9 @@ const (
 type thread struct {
 	poller  *Poller
 	bell    bell
+	alarm bell
+	readAt time.Duration
+ hurried bool
 	waiter  waiter
 	yielder stall.Yielder
 	// sets are those that it serves in this round, and ready says which of them have something to read.
@@ -52,12 +55,16 @@ type thread struct {
 func newThread(p *Poller) (t *thread, err error) {
 	t = &thread{poller: p, ready: make([]bool, len(p.sets)), input: make([]byte, inputBytes), slice: slice{poller: p}}
 	t.bell.heard, t.bell.pulled, err = newBell()
+	t.alarm.heard, t.alarm.pulled, err = newBell()
 	return t, err
 }
 
 // run runs a thread's rounds until the poller is closed. Each reports whether it had time for all its work.
 func (t *thread) run(name string, round func(*thread) (done bool)) {
 	p := t.poller
+	if t == p.protocol {
+trialProtocol()
+}
 	began := p.now()
 	watch := p.config.Stalls.Watch(name, began)
 	defer t.spells.queue.Close()
@@ -106,7 +113,18 @@ func (t *thread) lap() time.Duration {
 // protocolRound is a round of the protocol thread.
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
-	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
+	if until := min(t.lookedAt+p.turnGap(), t.turnDue); kHear == 0 {
+		t.nap(until)
+	} else {
+		if t.alarm.await() {
+			var sets []*set
+			if kHear == 2 && !p.crew.linking.Load() {
+				sets = p.sets[1:2]
+			}
+			t.sleep(until, sets, t.alarm.heard)
+		}
+		t.hurried = t.alarm.silence()
+	}
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
@@ -126,6 +144,12 @@ func (t *thread) protocolRound() (done bool) {
 		s.post(t)
 	}
 	for _, s := range t.sets {
+		if s == p.replication && kWG > 0 && p.pace.gap.Load() > 0 {
+			if !t.hurried && t.lapAt-t.readAt < kWG {
+				continue
+			}
+			t.readAt = t.lapAt
+		}
 		if !s.isOrdinary() {
 			t.writeSet(s)
 		}
@@ -144,6 +168,29 @@ func (t *thread) socketRound() (done bool) {
 		gap = p.turnGap()
 	}
 	t.yielder.YieldIfDue()
+	if gap > 0 && t != p.linkThread && len(t.sets) > 0 {
+		if t.bell.await() {
+			t.sleep(t.readAt+gap, nil, t.bell.heard)
+		}
+		t.bell.silence()
+		t.sets = t.sets[:0]
+		for _, s := range p.sets {
+			if p.ownerOf(s) == t {
+				t.sets = append(t.sets, s)
+			}
+		}
+		t.lap()
+		t.rounds++
+		done = t.write(socketSlice)
+		t.spent.writing = t.lap()
+		if kRW > 0 || t.lapAt >= t.readAt+gap {
+			t.readAt, t.lookedAt = t.lapAt, t.lapAt
+			t.waiter.wait(t.sets, noBell, 0, t.ready)
+			done = t.read(socketSlice) && done
+			t.spent.reading = t.lap()
+		}
+		return done
+	}
 	t.nap(t.lookedAt + gap)
 	patience := idleWait
 	if len(t.sets) == 0 {

@@ -50,8 +50,6 @@ func (w *Watch) Begin(now time.Duration) (ran time.Duration) {
 	w.began, w.ran = now, threadTime(w.thread)
 	if now-w.baselineAt >= baselineAge {
 		w.baseline, w.baselineAt = w.read(), now
-	} else if w.thread != thread {
-		w.baseline.queued = threadQueued(w.thread)
 	}
 	if w.thread != thread {
 		// Neither thread's clock has it all. The span's length would count waits for a CPU as work.
