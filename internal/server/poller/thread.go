@@ -2,6 +2,7 @@ package poller
 
 import (
 	"time"
+"golang.org/x/sys/unix"
 
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/server/stall"
@@ -29,6 +30,7 @@ type thread struct {
 	bell    bell
 	alarm bell
 	readAt time.Duration
+prio stall.Prio
  hurried bool
 	waiter  waiter
 	yielder stall.Yielder
@@ -70,6 +72,11 @@ trialProtocol()
 	defer t.spells.queue.Close()
 	for !p.closed.Load() {
 		t.spent = spent{}
+if t == p.protocol {
+t.prio.Follow(kPP)
+} else if len(t.sets) > 0 {
+t.prio.Follow(kSP)
+}
 		done := round(t)
 		now := p.now()
 		watch.End(now, t.spent.sleeping, t.describeRound)
@@ -113,6 +120,7 @@ func (t *thread) lap() time.Duration {
 // protocolRound is a round of the protocol thread.
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
+	t.yielder.YieldIfDue()
 	if until := min(t.lookedAt+p.turnGap(), t.turnDue); kHear == 0 {
 		t.nap(until)
 	} else {
@@ -219,7 +227,19 @@ func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
 	if began >= until {
 		return
 	}
-	t.waiter.wait(sets, bell, until-began, t.ready)
+	if p := t.poller; p.crew.working.Load() > 0 && until-began < 2*time.Millisecond && (t == p.protocol && kSpin&1 > 0 || t != p.protocol && kSpin&2 > 0) {
+		for p.now() < until && !(bell == t.bell.heard && t.bell.state.Load() == rung) && !(bell == t.alarm.heard && t.alarm.state.Load() == rung) {
+			if len(sets) > 0 && t.waiter.wait(sets, noBell, 0, t.ready) {
+				break
+			}
+			if kSpin&4 > 0 {
+				unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			}
+		}
+		t.waiter.wait(sets, bell, 0, t.ready)
+	} else {
+		t.waiter.wait(sets, bell, until-began, t.ready)
+	}
 	woke := t.poller.now()
 	t.spent.sleeping += min(woke, until) - began
 	t.spent.oversleeping += max(woke-until, 0)

@@ -20,6 +20,10 @@ var (
 	kTG      = time.Duration(knob("TG", 500)) * time.Microsecond
 	kRG      = time.Duration(knob("RG", 1000)) * time.Microsecond
 	kWG      = time.Duration(knob("WG", 0)) * time.Microsecond
+	kPP = knob("PP",0)
+kSP = knob("SP",0)
+	kSpin = knob("SPIN",0)
+kFix = knob("FIX",0)
 	kRW      = knob("RW", 1)
 	kHear    = knob("HEAR", 0)
 	kSlice   = knob("SLICE", 0)

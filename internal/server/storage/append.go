@@ -3,6 +3,8 @@ package storage
 import (
 	"math/rand/v2"
 	"slices"
+"os"
+"strconv"
 	"sync"
 	"time"
 
@@ -96,11 +98,14 @@ func (a *appender) run() {
 	ticker := time.NewTicker(a.log.tick)
 	defer ticker.Stop()
 	var yielder stall.Yielder
+var prio stall.Prio
+kLP, _ := strconv.Atoi(os.Getenv("K_LP"))
 	var runs []record.Run
 	var records []record.Record
 	for last := false; !last; {
 		if len(runs) > 0 { // More usually follow a commit.
 			yielder.YieldIfDue()
+prio.Follow(kLP)
 			a.standby.await(a.wake)
 		}
 		select {
