@@ -131,6 +131,9 @@ func (c *crew) wantsLinkThread() bool {
 }
 
 func (p *Poller) employ(before, after int64) {
+	if kFix > 0 && after > 0 {
+after = int64(kFix)
+}
 	if before != after && p.crew.working.CompareAndSwap(before, after) {
 		p.protocol.bell.ring()
 		for _, t := range p.sockets[:max(before, after)] {
@@ -145,6 +148,9 @@ func (c *crew) next(working int, elapsed time.Duration) int {
 	c.links.endWindow(elapsed)
 	c.turns.endWindow(elapsed)
 	needed := min(int(math.Ceil(c.sockets.load/socketShare)), c.most)
+	if kFix > 0 && working > 0 && needed > 0 {
+return kFix
+}
 	if c.sockets.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0
 	}

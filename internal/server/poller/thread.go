@@ -115,7 +115,12 @@ func (t *thread) lap() time.Duration {
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
 	t.yielder.YieldIfDue()
-	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
+	until := min(t.lookedAt+p.turnGap(), t.turnDue)
+	t.help(until)
+	for kSpin > 0 && p.crew.working.Load() > 0 && p.now() < until && until-p.now() < time.Duration(kSpin)*time.Microsecond {
+		t.help(until)
+	}
+	t.nap(until)
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
@@ -304,7 +309,7 @@ func (t *thread) writeSet(s *set) (done bool) {
 // enter locks a set, whose last owner may still be in it. The protocol thread
 // must not wait for that one, and comes back in its next round instead.
 func (t *thread) enter(s *set) bool {
-	if t == t.poller.protocol {
+	if t == t.poller.protocol || kHelp > 0 && t.poller.pace.gap.Load() > 0 {
 		return s.serving.TryLock()
 	}
 	s.serving.Lock()
