@@ -104,7 +104,7 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 
 // stretchFor returns how many times as far apart rounds are, given the share of the time spent waiting for a CPU.
 func stretchFor(starved float64) float64 {
-	return 1 + (mostStretch-1)*min(max(starved-starvedFrom, 0)/(starvedFully-starvedFrom), 1)
+	return 1 + (mostStretch-1)*min(max(starved-kFrom, 0)/(starvedFully-starvedFrom), 1)
 }
 
 // turnGap returns the time between the protocol thread's rounds.
@@ -123,7 +123,7 @@ func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap))
 func gapFor(frames float64, crowded, helped bool) time.Duration {
 	switch {
 	case crowded && helped:
-		return longGap
+		return kGap
 	case crowded:
 		return min(max(time.Duration(roundFrames/max(frames, 1)*float64(countWindow)), longGap), crowdGap)
 	case frames <= lightFrames:
