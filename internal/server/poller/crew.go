@@ -21,7 +21,7 @@ const (
 	// Otherwise there are enough socket threads for each to work for at most socketShare of its time.
 	socketShare = 0.8
 	// The protocol thread helps them while the clients take helpShare of one thread's time. Below that it would mostly find nothing.
-	helpShare = 0.35
+	helpShare = 0.5
 	// A thread leaves once it has been needless for idleWindows in a row.
 	idleWindows = 10
 	// One joins at once when another has run out of time in roundsBeforeHiring in a row.
