@@ -40,6 +40,14 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestABusyClusterIsSentNoHedgeUntilItHasRoomAgain"), []Edit{
 			{"clientcore/hedge.go", "welcome := now < b.welcomeUntil", "welcome := true"},
 		}},
+	{"slot-patience", "streams move between members whose handlers are quick, at a commit and a read each",
+		story("TestStreamsStayWithMembersThatAreFullOnlyForMoments"), []Edit{
+			{"protocol/timing/groups.go", "SlotPatience = 20 * time.Millisecond", "SlotPatience = time.Microsecond"},
+		}},
+	{"quick-handlers", "a backlog behind quick handlers is moved stream by stream, which costs more than to handle it",
+		story("TestABacklogBehindQuickHandlersStaysWhereItIs"), []Edit{
+			{"clientcore/slots.go", "quickTurns = 8", "quickTurns = 8 << 20"},
+		}},
 	{"twin-links", "a client behind a load balancer waits for seconds when its node freezes",
 		story("TestClientsBehindABalancerRideThroughTheLossOfAnyNode"), []Edit{
 			{"clientcore/twin.go", "if !s.isBehindOneAddress() {", "if true {"},
