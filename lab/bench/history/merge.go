@@ -18,7 +18,7 @@ const (
 	// checker, the backlog is then here, and not in the heaps of the clients that
 	// are being timed.
 	framesAhead = 200
-	bytesAhead  = 256 << 20
+	bytesAhead  = 2 << 30
 )
 
 // A source is a stream that is being merged.

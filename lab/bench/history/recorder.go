@@ -72,6 +72,15 @@ func (l *Lane) Add(r *Record) {
 	l.mu.Unlock()
 }
 
+// AwaitRoom waits while the lane is over half full. It is for work that can wait for a slow checker, so that the rest need not.
+func (l *Lane) AwaitRoom() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.full) > maxLaneBytes/chunkBytes/2 {
+		l.drained.Wait()
+	}
+}
+
 func (l *Lane) closeChunk() {
 	if l.filling != nil {
 		l.full, l.filling = append(l.full, l.filling), nil

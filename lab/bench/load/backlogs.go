@@ -4,11 +4,14 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborline/tideline/lab/bench/history"
 )
 
 // The machines of one process share its processors, as real ones would not. A watcher with a backlog never blocks,
 // so Go gives it 10 ms at a time. Hundreds of those would keep every other machine's appends and renewals from
 // running for seconds, which would pass for the cluster's wait. So such watchers take turns at half of the processors.
+// They also leave the others half of the room for records that the checker has yet to take.
 
 const (
 	// A watcher has a backlog once it has had backlogEvents in a row without a wait of backlogGap. That is also the length of its turn.
@@ -26,6 +29,7 @@ func newBacklogTurns() backlogTurns { return make(backlogTurns, max(runtime.GOMA
 // A backlogReader is one watcher's part in them.
 type backlogReader struct {
 	turns  backlogTurns
+	lane   *history.Lane
 	inARow int
 	has    atomic.Bool
 	ending *time.Timer
@@ -42,6 +46,7 @@ func (r *backlogReader) took(waited time.Duration) bool {
 	}
 	r.inARow = 0
 	r.endTurn()
+	r.lane.AwaitRoom()
 	r.turns <- struct{}{}
 	r.has.Store(true)
 	if r.ending == nil {

@@ -203,7 +203,7 @@ func (w *watcher) open(ctx context.Context) (watch, error) {
 
 // read records what the watcher gets, until it fails or is current.
 func (w *watcher) read(ctx context.Context, watch watch, asked, until time.Duration) error {
-	backlog := backlogReader{turns: w.backlogTurns}
+	backlog := backlogReader{turns: w.backlogTurns, lane: w.machine.lane}
 	for asked < until {
 		e, err := watch.Next(ctx)
 		if err != nil {
