@@ -17,7 +17,7 @@ const (
 	// A stream is read up to this far ahead. While a herd of watchers outruns the
 	// checker, the backlog is then here, and not in the heaps of the clients that
 	// are being timed.
-	framesAhead = 200
+	framesAhead = 1200
 	bytesAhead  = 2 << 30
 )
 
