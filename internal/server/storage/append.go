@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -140,6 +141,7 @@ func (a *appender) commit(runs []record.Run) {
 		runs, a.synced = runs[n:], a.synced+uint64(n)
 		a.release()
 		if a.log.closeIfFull(&a.log.live) {
+			a.log.spares.want(time.Now().Add(a.log.spareFor))
 			a.janitor.notify()
 		}
 	}
@@ -218,12 +220,14 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 	f := h.active.Load()
 	batch := logfile.Encode(h.buf, f.salt, f.index.End, runs)
 	h.grown = f.index.Add(batch, h.grown[:0])
-	if len(batch.Bytes) <= 2*batchBytes {
-		h.buf = batch.Bytes
+	padded := l.padded(h, batch)
+	h.length = max(h.length, batch.Pos+int64(len(padded)))
+	if len(padded) <= 2*batchBytes {
+		h.buf = padded
 	}
 
 	began := time.Now()
-	_, err := h.output.Write(batch.Bytes)
+	_, err := h.output.WriteAt(padded, batch.Pos)
 	if err == nil {
 		err = h.output.SyncData()
 	}
@@ -245,10 +249,13 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 
 func (l *recordLog) startFile(h *head, number uint64) (err error) {
 	f := newFile(fileID{number, rand.Uint64()})
-	f.created, f.backfilled, f.index = time.Now(), h == &l.backfill, new(logfile.Index)
-	if h.output, err = l.patientFS.Create(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err != nil {
+	f.created, f.backfilled, f.index = time.Now(), h == &l.backfill, cmp.Or(h.nextIndex, new(logfile.Index))
+	h.nextIndex = nil
+	if h.output, err = l.openNew(h, f); err != nil {
 		return err
 	}
+	f.hasTail = true
+	h.length = f.recycledBytes
 	h.active.Store(f)
 	l.catalog.addFile(f)
 	return l.dir.sync()
@@ -275,12 +282,25 @@ func (l *recordLog) closeIfActive(f *file) {
 	}
 }
 
+// closeUnlessBusy is closeIfActive for the janitor, which tries again at its next tick.
+func (l *recordLog) closeUnlessBusy(h *head, f *file) {
+	if h.writing.TryLock() {
+		l.closeLocked(h, f)
+		h.writing.Unlock()
+	}
+}
+
 // closeLocked closes f if it is still the active file of h, whose lock the caller holds.
 func (l *recordLog) closeLocked(h *head, f *file) {
-	if h.active.CompareAndSwap(f, nil) {
-		if err := h.output.Close(); err != nil {
-			l.fail(err)
-		}
+	if f == nil || h.active.Load() != f {
+		return
+	}
+	if f.index.End >= h.fileBytes {
+		h.nextIndex = f.index.Next()
+	}
+	h.active.Store(nil)
+	if err := h.output.Close(); err != nil {
+		l.fail(err)
 	}
 }
 
