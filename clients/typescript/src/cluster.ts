@@ -10,7 +10,7 @@ import type { Outcomes } from "./generated/tideline.js";
 import { type Address, Names } from "./names.js";
 import { Producer } from "./producer.js";
 import { Renewals } from "./renewals.js";
-import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, StartingLine, Watchdog } from "./waiting.js";
 
 /** The silence that a node is allowed. It doubles after each lap in which no node would do. */
 const SHORTEST_SILENCE = 400;
@@ -46,6 +46,7 @@ export class Cluster {
   readonly #life = new AbortController();
   readonly #closing = new AbortController();
   readonly #farewells = new Set<Promise<unknown>>();
+  readonly starting = new StartingLine();
   readonly #changed = new Condition();
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;

@@ -85,3 +85,47 @@ export class Watchdog {
     clearInterval(this.#timer);
   }
 }
+
+/**
+ * Lets only so many watches at a time wait for their first answer, each for a moment, since a shard may be down.
+ *
+ * Thousands of calls at once keep both ends from their pulse. The client would then leave the node, and begin all again.
+ */
+export class StartingLine {
+  static readonly AT_ONCE = 64;
+  static readonly LONGEST_TURN = 1000;
+  #free = StartingLine.AT_ONCE;
+  readonly #waiters = new Set<() => void>();
+
+  /** Waits for a turn, and returns what ends it. That may be called more than once. */
+  async enter(...signals: (AbortSignal | undefined)[]): Promise<() => void> {
+    if (this.#free > 0) this.#free--;
+    else await this.#awaitTurn(signals);
+    let ended = false;
+    const leave = () => {
+      if (ended) return;
+      ended = true;
+      clearTimeout(timer);
+      const [next] = this.#waiters;
+      if (next) next();
+      else this.#free++;
+    };
+    const timer = setTimeout(leave, StartingLine.LONGEST_TURN);
+    return leave;
+  }
+
+  #awaitTurn(signals: (AbortSignal | undefined)[]): Promise<void> {
+    let unhook: () => void;
+    return new Promise<void>((resolve, reject) => {
+      const wake = () => {
+        this.#waiters.delete(wake);
+        resolve();
+      };
+      this.#waiters.add(wake);
+      unhook = onAbort(signals, (why) => {
+        this.#waiters.delete(wake);
+        reject(why);
+      });
+    }).finally(() => unhook());
+  }
+}

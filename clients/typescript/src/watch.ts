@@ -70,9 +70,12 @@ async function* follow(
 ): AsyncGenerator<Event, never> {
   let after: string | undefined = request.after;
   for (let begun = false, silences = 0; ; await pause(RETRY_PAUSE, signal, cluster.closed)) {
+    const deadline = begun ? Infinity : cluster.deadline();
+    if (silences === 0) await cluster.current(deadline, signal); // So that no turn is spent on waiting for a node.
+    const started = await cluster.starting.enter(signal, cluster.closed);
     // A node that has a pulse may still be unable to hear the watched shards.
     const detour = silences > 0 ? new Connection(cluster.addrAfter(silences), cluster.config) : undefined;
-    const connection: Connection = detour ?? (await cluster.current(begun ? Infinity : cluster.deadline(), signal));
+    const connection: Connection = detour ?? (await cluster.current(deadline, signal));
     const call = new AbortController();
     const unhook = onAbort([signal, cluster.closed], (why) => call.abort(why));
     const silent = new TidelineError("UNAVAILABLE", "the watch is silent");
@@ -99,6 +102,7 @@ async function* follow(
           event.instances = whole.flatMap((page) => page.instances);
           event.values = whole.flatMap((page) => page.values);
         }
+        started();
         [after, begun, silences] = [event.cursor || after, true, 0];
         watchdog.suspend();
         yield event;
@@ -110,6 +114,7 @@ async function* follow(
       if (!mayResume(error, begun)) throw error;
       silences = error === silent ? silences + 1 : 0;
     } finally {
+      started();
       watchdog.stop();
       unhook();
       detour?.close();

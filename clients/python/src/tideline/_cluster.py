@@ -20,7 +20,7 @@ from ._leeway import allow
 from ._names import Address, Names
 from ._producer import Producer
 from ._renewals import Renewals
-from ._waiting import Watchdog, ms_since, pause, wait
+from ._waiting import StartingLine, Watchdog, ms_since, pause, wait
 from .tideline_pb2 import ConsumeRequest, Outcomes, ReadRequest, WatchRequest
 
 # The silence that a node is allowed. It doubles after each lap in which no node would do.
@@ -86,6 +86,7 @@ class Cluster:
         self._warn_at = monotonic() + WARN_AFTER
         # That of the last node to tell the time.
         self._clock: NodeClock | None = None
+        self.starting = StartingLine()
         self._changed = asyncio.Event()
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -306,7 +307,8 @@ class Cluster:
     async def current(self, deadline: float) -> Connection:
         """Waits until the client is with a node that has a pulse."""
         while not self.closed:
-            if self.node:
+            # A crowd of watches that kept trying a closed connection would starve the task that replaces it.
+            if self.node and self.node.is_open:
                 return self.node
             if self.halted:
                 raise halted_error()

@@ -53,3 +53,30 @@ class Watchdog:
 
     def close(self) -> None:
         self._timer.cancel()
+
+
+class StartingLine:
+    """Lets only so many watches at a time wait for their first answer, each for a moment, since a shard may be down.
+
+    Thousands of calls at once keep both ends from their pulse. The client would then leave the node, and begin all again.
+    """
+
+    AT_ONCE, LONGEST_TURN = 64, 1.0
+
+    def __init__(self) -> None:
+        self._turns = asyncio.Semaphore(self.AT_ONCE)
+
+    async def enter(self) -> Callable[[], None]:
+        """Waits for a turn, and returns what ends it. That may be called more than once."""
+        await self._turns.acquire()
+        ended = False
+
+        def leave() -> None:
+            nonlocal ended
+            if not ended:
+                ended = True
+                timer.cancel()
+                self._turns.release()
+
+        timer = asyncio.get_running_loop().call_later(self.LONGEST_TURN, leave)
+        return leave

@@ -80,6 +80,10 @@ async def _follow(
     request.pages, begun, silences = True, False, 0
     while True:
         async with contextlib.AsyncExitStack() as stack:
+            if not silences:  # So that no turn is spent on waiting for a node.
+                await cluster.current(math.inf if begun else cluster.deadline())
+            started = await cluster.starting.enter()
+            stack.callback(started)
             if silences:  # A node that has a pulse may still be unable to hear the watched shards.
                 node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
             else:
@@ -92,6 +96,7 @@ async def _follow(
             stack.push_async_callback(events.aclose)
             try:
                 async for event in events:
+                    started()
                     request.after, begun, silences = event.cursor or request.after, True, 0
                     yield event
                     if on_call and event.type == Event.PROGRESS and time.monotonic() - called > LONGEST_DATED_CALL:
