@@ -138,3 +138,25 @@ func TestACrowdGetsNoMoreThanALoneReader(t *testing.T) {
 		t.Errorf("the crowd got %d bytes, and the lone reader %d", n.sent[crowd], n.sent[lone])
 	}
 }
+
+// The delays are like those on a crowded machine: mostly short, in spells of longer ones that have nothing to do with the flows.
+func TestANoisyMachineDoesNotHoldTheFlowsDown(t *testing.T) {
+	for seed := range uint64(5) {
+		n, random := newReadingNode(), rand.New(rand.NewPCG(seed, 2))
+		var delay, until time.Duration
+		n.load = func() Load {
+			if n.now >= until {
+				delay = time.Duration(random.ExpFloat64() * float64(4*time.Millisecond))
+				if random.IntN(40) == 0 {
+					delay = time.Duration(20+random.IntN(60)) * time.Millisecond
+				}
+				until = n.now + max(timing.QueueSample, delay)
+			}
+			return Load{Delay: delay}
+		}
+		n.keepReading(Flow{}, 256<<10)
+		if got := n.play(20 * time.Second); got < idleRate/4 {
+			t.Errorf("with seed %d it allows %d KiB/s", seed, got>>10)
+		}
+	}
+}

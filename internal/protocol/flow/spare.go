@@ -12,6 +12,8 @@ const (
 	leastSpare, firstSpare, mostSpare = 128 << 10, 2 << 20, 4 << 30
 	// Nor does it fall below 1/floorShare of the records that the node follows: so little is not what delays those.
 	floorShare = 8
+	// confirmedCaution is how many times longer each alarm that confirms the last makes the caution.
+	confirmedCaution = 15
 )
 
 // A spare is the rate that the links can carry beside replication, without delaying it.
@@ -23,9 +25,9 @@ type spare struct {
 	rate float64
 	// proven is the most that the flows have sent since a queue last stood. An unused rate returns to it.
 	proven float64
-	// limit is the rate at which they last yielded, yieldedFor ago. It is 0 unless it is cautious.
-	limit      float64
-	yieldedFor time.Duration
+	// alarm is what they sent when a queue last began to stand. caution is how long that made it cautious, of which cautiousFor is left.
+	alarm                float64
+	caution, cautiousFor time.Duration
 	// mean is the recent delay, and usual what that is without the flows, as on a way with jitter.
 	mean, usual time.Duration
 	// excess is by how much the last delay was long, or 0.
@@ -48,7 +50,7 @@ func (s *spare) now() float64 {
 	return max(s.perSecond()*growth(-s.excess, 2*timing.BackgroundDelay), s.floor())
 }
 
-func (s *spare) cautious() bool { return s.limit != 0 }
+func (s *spare) cautious() bool { return s.cautiousFor > 0 }
 
 func bulkPerSecond(m Recent) float64 { return float64(m) / timing.BulkMemory.Seconds() }
 
@@ -82,11 +84,11 @@ func (s *spare) adjust(step time.Duration, load Load, binding bool) {
 	s.learnUsual(step, load, inUse)
 
 	s.rate = s.perSecond()
-	s.yieldedFor += step
+	s.cautiousFor = max(s.cautiousFor-step, 0)
 	switch {
 	case s.standingFor >= timing.StandingQueue && (inUse && s.cautious() || bulkPerSecond(s.sent) > 2*s.floor()):
 		if !s.cautious() {
-			s.rate = min(s.rate, bulkPerSecond(s.sent)) / 2
+			s.beginCaution()
 		}
 		s.yield(s.rate * growth(-step, timing.BulkShrinks))
 	case s.cautious():
@@ -105,15 +107,27 @@ func (s *spare) adjust(step time.Duration, load Load, binding bool) {
 	s.rate = min(max(s.rate, s.floor()), mostSpare)
 }
 
-func (s *spare) yield(rate float64) {
-	s.rate = max(rate, s.floor())
-	s.limit, s.proven = s.rate, s.rate
-	s.yieldedFor, s.tooLowFor = 0, 0
+// beginCaution lasts long only if the last queue stood at about the same rate, as a link's limit
+// has it do. A noisy machine raises alarms at any rate, and would hold the flows at their floor.
+func (s *spare) beginCaution() {
+	sent := bulkPerSecond(s.sent)
+	if s.alarm/3 < sent && sent < 1.5*s.alarm {
+		s.caution = min(confirmedCaution*s.caution, timing.LongestBulkCaution)
+	} else {
+		s.caution = timing.FirstBulkCaution
+	}
+	s.alarm, s.cautiousFor = sent, s.caution
+	s.rate = min(s.rate, sent) / 2
 }
 
-// holdDelay is an integral controller of the mean delay. Caution ends once the last limit is far behind, or long ago.
+func (s *spare) yield(rate float64) {
+	s.rate = max(rate, s.floor())
+	s.proven, s.tooLowFor = s.rate, 0
+}
+
+// holdDelay is an integral controller of the mean delay. Caution ends early once the last alarm is far behind.
 func (s *spare) holdDelay(step time.Duration, inUse, binding bool) {
-	const farBehind = 16
+	const farBehind = 4
 	switch fault := s.fault(); {
 	case inUse && fault > 0:
 		s.yield(s.rate * growth(time.Duration(-fault*float64(step)), timing.BulkDrift))
@@ -123,8 +137,8 @@ func (s *spare) holdDelay(step time.Duration, inUse, binding bool) {
 		haste := 1 + float64(s.tooLowFor)/float64(timing.BulkSearch)
 		s.rate *= growth(time.Duration(-fault*haste*float64(step)), timing.BulkDrift)
 	}
-	if s.rate > farBehind*s.limit || s.yieldedFor > timing.BulkCaution {
-		s.limit = 0
+	if s.rate > farBehind*s.alarm {
+		s.cautiousFor = 0
 	}
 }
 
@@ -148,7 +162,7 @@ func (s *spare) learnUsual(step time.Duration, load Load, inUse bool) {
 	case s.futileFor >= timing.FutileYielding:
 		s.futileFor = 0
 		if s.mean-s.usual > timing.BackgroundDelay/2 {
-			s.limit = 0 // The alarm was false.
+			s.cautiousFor, s.alarm = 0, 0 // The alarm was false.
 		}
 		s.usual = min(s.mean, longest)
 	case !inUse && !load.Shared || s.mean < s.usual:

@@ -10,10 +10,11 @@ const (
 	// BulkBurst is the most time whose unused rate can be saved up.
 	BulkBurst = 8 * BulkStep
 	// The links are a limit once replication has waited BackgroundDelay longer than usual, throughout StandingQueue.
-	// They count as one until at most BulkCaution after the flows last had to yield.
-	BackgroundDelay = 8 * time.Millisecond
-	StandingQueue   = 60 * time.Millisecond
-	BulkCaution     = time.Minute
+	// They count as one for FirstBulkCaution, and for up to LongestBulkCaution if that happens again at the same rate.
+	BackgroundDelay    = 8 * time.Millisecond
+	StandingQueue      = 60 * time.Millisecond
+	FirstBulkCaution   = time.Second
+	LongestBulkCaution = time.Minute
 	// Meanwhile the flows may add two fifths to the usual delay: at least LeastBulkDelay, and at most
 	// BackgroundDelay. A page then has BulkSpan of their rate.
 	LeastBulkDelay = 300 * time.Microsecond

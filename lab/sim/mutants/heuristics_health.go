@@ -212,6 +212,10 @@ var healthHeuristics = []Heuristic{
 		Test{"protocol/flow", "TestJitterIsNoQueue"}, []Edit{
 			{"protocol/flow/spare.go", "case s.futileFor >= timing.FutileYielding:", "case false:"},
 		}},
+	{"bulk-confirms-alarms", "one stall of a noisy machine holds repair and readers at their floor for a minute",
+		Test{"protocol/flow", "TestANoisyMachineDoesNotHoldTheFlowsDown"}, []Edit{
+			{"protocol/flow/spare.go", "s.caution = timing.FirstBulkCaution", "s.caution = timing.LongestBulkCaution"},
+		}},
 	{"end-without-writer", "a recovery waits for records that a writer with a wrong MTU can't send",
 		story("TestAWrongMTUCostsUnderASecondOnce"), []Edit{
 			{"protocol/shardlog/end.go", "if writer == s.log.ID() ||", "if true ||"},

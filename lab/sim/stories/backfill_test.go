@@ -59,27 +59,28 @@ func beginBackfill(t *testing.T) *backfill {
 	return b
 }
 
-// p99 lets some time pass, and returns that of the appends' waits in it.
-func (b *backfill) p99(d time.Duration) time.Duration {
+// measure lets some time pass, and returns two percentiles of the appends' waits in it.
+func (b *backfill) measure(d time.Duration) (p95, p99 time.Duration) {
 	b.waits = nil
 	b.Run(d)
 	b.expect(float64(len(b.waits)) > 0.9*backfillAppends*d.Seconds(), "only %d appends were acknowledged in %v", len(b.waits), d)
 	slices.Sort(b.waits)
-	return b.waits[len(b.waits)*99/100]
+	return b.waits[len(b.waits)*95/100], b.waits[len(b.waits)*99/100]
 }
 
-// expectToYield starts a backfill, whose events got counts. It may take a moment to find the links' limit.
+// expectToYield starts a backfill, whose events got counts. Finding the links' limit makes a short queue, at first and now and then.
 func (b *backfill) expectToYield(leastShare float64, start func() (got func() int)) {
 	const length = 8 * time.Second
-	calm := b.p99(length / 2)
+	calm95, calm := b.measure(length / 2)
 	got := start()
-	first := b.p99(2 * time.Second)
+	_, first := b.measure(2 * time.Second)
 	before := got()
-	beside := b.p99(length)
+	beside95, beside := b.measure(length)
 	share := float64((got()-before)*linkEventBytes) / length.Seconds() / float64(len(b.Nodes)*linkRate)
 	b.t.Logf("p99 %v when calm, %v at first, then %v, beside a backfill on %.0f%% of the links", calm, first, beside, 100*share)
 	atMost(b.story, "the p99 as a backfill begins", first, time.Second)
-	atMost(b.story, "the p99 beside a backfill", beside, 3*calm)
+	atMost(b.story, "the p95 beside a backfill", beside95, 3*calm95)
+	atMost(b.story, "the p99 beside a backfill", beside, 2*calmWait)
 	b.expect(share >= leastShare, "the backfill got %.0f%% of the links", 100*share)
 }
 
