@@ -2082,6 +2082,8 @@ type Scan struct {
 	SkipTrimmed bool `protobuf:"varint,40,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
 	// With SHARD: give floors as skip_trimmed does, but leave out only what is gone.
 	ListRemoved bool `protobuf:"varint,157,opt,name=list_removed,json=listRemoved,proto3" json:"list_removed,omitempty"`
+	// The entries are wanted only for their positions and times. Nodes of 0.4.0 send them whole.
+	WithoutData bool `protobuf:"varint,158,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
 	// The history that from is an offset of. If this one has not gone the same way that far,
 	// the answer is LOST. Unset is this one.
 	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
@@ -2185,6 +2187,13 @@ func (x *Scan) GetSkipTrimmed() bool {
 func (x *Scan) GetListRemoved() bool {
 	if x != nil {
 		return x.ListRemoved
+	}
+	return false
+}
+
+func (x *Scan) GetWithoutData() bool {
+	if x != nil {
+		return x.WithoutData
 	}
 	return false
 }
@@ -5505,7 +5514,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\"/\n" +
 	"\x03Arc\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\x8c\x03\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xb0\x03\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -5516,7 +5525,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12#\n" +
 	"\rknows_headers\x18\b \x01(\bR\fknowsHeaders\x12!\n" +
 	"\fskip_trimmed\x18( \x01(\bR\vskipTrimmed\x12\"\n" +
-	"\flist_removed\x18\x9d\x01 \x01(\bR\vlistRemoved\x12\x1e\n" +
+	"\flist_removed\x18\x9d\x01 \x01(\bR\vlistRemoved\x12\"\n" +
+	"\fwithout_data\x18\x9e\x01 \x01(\bR\vwithoutData\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x02R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +

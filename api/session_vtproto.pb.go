@@ -1464,6 +1464,18 @@ func (m *Scan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.WithoutData {
+		i--
+		if m.WithoutData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ListRemoved {
 		i--
 		if m.ListRemoved {
@@ -5157,6 +5169,9 @@ func (m *Scan) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ListRemoved {
+		n += 3
+	}
+	if m.WithoutData {
 		n += 3
 	}
 	if m.History != nil {
@@ -10162,6 +10177,26 @@ func (m *Scan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListRemoved = bool(v != 0)
+		case 158:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutData = bool(v != 0)
 		case 200:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -21826,6 +21861,26 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ListRemoved = bool(v != 0)
+		case 158:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutData = bool(v != 0)
 		case 200:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

@@ -235,6 +235,9 @@ const (
 	// Only with pages: instances or values of the SNAPSHOT or RESYNC that comes next. Keep them aside,
 	// and add them to its own. Drop them if the call ends first. It has no cursor.
 	Event_PAGE Event_Type = 14
+	// Only with waiting: the watch is in line, so keep the call. It comes every 2 s, for up to a minute, while the node
+	// hears from a watched shard. It has no cursor, and doesn't mean that the watch's start is fixed.
+	Event_WAITING Event_Type = 15
 	// The stream was deleted, with all its earlier events. It has stream and time_ms.
 	Event_STREAM_DELETED Event_Type = 40
 )
@@ -254,6 +257,7 @@ var (
 		9:  "VALUE_PUT",
 		10: "VALUE_DELETED",
 		14: "PAGE",
+		15: "WAITING",
 		40: "STREAM_DELETED",
 	}
 	Event_Type_value = map[string]int32{
@@ -269,6 +273,7 @@ var (
 		"VALUE_PUT":        9,
 		"VALUE_DELETED":    10,
 		"PAGE":             14,
+		"WAITING":          15,
 		"STREAM_DELETED":   40,
 	}
 )
@@ -1908,7 +1913,10 @@ type WatchRequest struct {
 	// With service: watch only this subset. Each change to it brings a new SNAPSHOT, in place of the
 	// changes themselves, and after is ignored. A caller that is slow skips to the latest.
 	// For when to set it, see DiscoverRequest.
-	Subset        *Subset `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
+	Subset *Subset `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
+	// Send WAITING while the watch waits in a line for its first event, as behind a crowd. Without it the watch is
+	// silent meanwhile. It is off because a caller could take WAITING for the watch's start (journal/one-budget.md).
+	Waiting       bool `protobuf:"varint,142,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2066,13 @@ func (x *WatchRequest) GetSubset() *Subset {
 		return x.Subset
 	}
 	return nil
+}
+
+func (x *WatchRequest) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
 }
 
 type isWatchRequest_Source interface {
@@ -7539,6 +7554,7 @@ type ConsumeRequest_Resume struct {
 	// Begin no batch of an earlier call once you have made this one.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The receipt of each batch that no Acknowledge is known to have named. Acknowledge them under the same ids.
+	// A stream has at most one: its next batch shows that the last one's Acknowledge has arrived.
 	InHand [][]byte `protobuf:"bytes,3,rep,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
 	// Batches that you have lately acknowledged, of each stream the last. The node may have failed before that
 	// was saved, and these keep their events from coming again.
@@ -7918,7 +7934,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\xb6\x03\n" +
+	"\x05_seen\"\xd1\x03\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -7933,11 +7949,12 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x10asked_by_unix_ms\x18, \x01(\x03R\raskedByUnixMs\x12#\n" +
 	"\rshort_cursors\x18\a \x01(\bR\fshortCursors\x12\x15\n" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12,\n" +
-	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subsetB\b\n" +
+	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subset\x12\x19\n" +
+	"\awaiting\x18\x8e\x01 \x01(\bR\awaitingB\b\n" +
 	"\x06source\".\n" +
 	"\x06Subset\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xf9\a\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\x86\b\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -7965,7 +7982,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06values\x18\x0f \x03(\v2\x12.tideline.v1.ValueR\x06values\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdb\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +
@@ -7981,7 +7998,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\tVALUE_PUT\x10\t\x12\x11\n" +
 	"\rVALUE_DELETED\x10\n" +
 	"\x12\b\n" +
-	"\x04PAGE\x10\x0e\x12\x12\n" +
+	"\x04PAGE\x10\x0e\x12\v\n" +
+	"\aWAITING\x10\x0f\x12\x12\n" +
 	"\x0eSTREAM_DELETED\x10(B\a\n" +
 	"\x05_textB\r\n" +
 	"\v_was_parkedB\n" +

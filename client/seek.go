@@ -58,7 +58,7 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 			return found{}, nil
 		}
 		// Any scan says where the log begins and ends. Beyond the end there is nothing to search.
-		r := c.scanOnce(ctx, shard, &api.Scan{Filter: filter, Backward: at.After(Oldest), Limit: 1})
+		r := c.scanOnce(ctx, shard, &api.Scan{Filter: filter, Backward: at.After(Oldest), Limit: 1, WithoutData: true})
 		ends := r.Response
 		if r.Err != nil && !ends.GetLossAccepted() {
 			return found{}, r.Err
@@ -95,7 +95,7 @@ func timeToKeep(at time.Time) int64 {
 
 func (c *Client) searchFor(ctx context.Context, shard uint32, filter *api.Filter, at time.Time) timeSearch {
 	return timeSearch{at.UnixMilli(), func(from, to uint64, limit uint32) clientcore.Result {
-		return c.scanOnce(ctx, shard, &api.Scan{Filter: filter, From: &from, To: &to, Limit: limit})
+		return c.scanOnce(ctx, shard, &api.Scan{Filter: filter, From: &from, To: &to, Limit: limit, WithoutData: true})
 	}}
 }
 

@@ -16,7 +16,7 @@ There were four paces. Reads had none. Watches that were behind followed only la
 - **A read is paced by its answer.** Only the page shows whether a read is small, so it is read first. A whole answer of up to 32 KiB leaves at once.
 - **An upload is paced at its socket**, and its timeout doesn't count those waits. Pacing the reads that gather it would still have sent 16 MiB in one burst. A directory as an archive is not paced.
 
-The links' rate has two modes. It grows e-fold in 60 ms until a queue has stood for 60 ms. From then on an integral controller holds the mean delay at one and a half times the usual one, and pages are 2 ms of the rate.
+The links' rate has two modes. It grows e-fold in 60 ms until a queue has stood for 60 ms. From then on an integral controller holds the mean delay at two fifths above the usual one, and pages are 2 ms of the rate.
 
 ## What was tried
 
@@ -36,3 +36,16 @@ The stories of `backfill_test.go` have links of 20 Mbit/s, a calm p99 of 21 to 2
 - **Learning the usual delay gradually** while the flows were cut stopped half-way: with a jitter of 10 ms the rate stayed at 1 MiB/s. It is now accepted at once, after half a second in vain.
 - **Real pings see less of a queue than appends do**, since the kernel keeps most of it in the sockets. With `backfill.json`, shortened, a mean of 1 ms more gave a p99 of 28 ms against a calm 5 to 9. With 0.3 ms it was 5 to 22, and the watchers needed 14 s in place of 10.
 - **A fixed share of the link's limit, with a probe each minute,** was not built. One false alarm would halve a repair for that minute.
+- **One alarm was believed for a minute.** On a crowded machine with no limited link, a stall looked like a standing queue. The fine control then yielded to noise, and held a repair at 130 to 500 KiB/s for seconds on end. A first alarm now counts for 1 s, and only a second at about the same rate for longer. The price is a second short queue on a link that is full. Readers that share one forwarder raise alarms at uneven rates, and so do that again and again: one seed's p99 went from 46 to 96 ms.
+
+## Results
+
+The review's case now serves all 60 appends a second beside the readers.
+
+**The herd is no faster.** The aim was 2 s inside the horizon and 6 s beyond. On 32 threads, with up to seven of them withheld by the host, `herd.json` shortened took 8.1 and 8.5 s inside against 9.5 and 7.5 s before, and 14.4 s beyond against 15.4 s. Appends' p99 meanwhile was no better, and beyond the horizon it was 170 to 520 ms against 85 to 270. Other changes went in between those commits, and the cause was not traced. The machine was full, so a higher rate would come out of the appends. What would help is fewer cycles for each delivery, in the nodes and the clients.
+
+## Watches that wait
+
+A gRPC or HTTP watch can ask for the event `WAITING` until its first. It must ask, because callers take a first event to mean that the start is fixed. An error in its place [had been tried](bugs/new-watch-silent-behind-a-crowd.md), and cost more CPU than it freed.
+
+A session whose next page of a snapshot waits for the budget is told so each second, with the notice that forwarded answers already had. Otherwise a crowd on a slow link would begin its snapshots again and again.

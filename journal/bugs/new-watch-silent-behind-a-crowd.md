@@ -1,6 +1,6 @@
 # A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches
 
-**Open.** Rank 364: While one token begins hundreds of prefix watches at a node, its new gRPC or HTTP watches there can be silent for over 5 s. Resume at another node.
+**Open.** Rank 364: While one token begins hundreds of prefix watches at a node, its new gRPC or HTTP watches there can wait for over 5 s, and are silent meanwhile unless they set `waiting`, as the packages do.
 
 **How it shows.** [An independent review](../reviews/of-waiting-pipelines-and-turns.md) found it. Promise 32 says that such a silence means that the node hears from none of the watch's shards. On three real nodes with 256 shards and no fault, one node was given 900 prefix watches at once, and then 20 of a stream. In two runs, 1 and 3 of those 20 had their first event after 6 to 12.5 s. With 600 prefix watches, none took over 3.8 s. The machine's load average was over 400. A watcher that follows the rules goes to another node, and misses nothing.
 
@@ -18,4 +18,8 @@ It takes a node that is short of CPU. With enough, the last of 1,900 prefix watc
 
 The refusals and repeats take the CPU that the watches need, and such a node can't even refuse within 5 s. Neither was kept.
 
-**Tests.** `TestANewWatchBehindItsTokensCrowdIsNotSilent` and `TestASessionWithManySubscriptionsIsNotOvertakenForLong` are expected to fail.
+**What is fixed.** A watch that sets `waiting` gets the event `WAITING` every 2 s until its first, for up to a minute, unless the node can't get its shards served. It has to ask, since a caller that doesn't know the event would take it for the start. Both packages ask, and [start their watches in turn](crowd-of-watches-got-nothing.md).
+
+**What is left.** A caller that doesn't ask hears nothing. And the gateway's session is still overtaken by its token's others, so its subscription may lose its place after 6 to 8 s.
+
+**Tests.** `TestANewWatchBehindItsTokensCrowdIsNotSilent` now asks for the pulse, and passes. `TestASessionWithManySubscriptionsIsNotOvertakenForLong` is expected to fail.

@@ -17,6 +17,8 @@ type Conn struct {
 	Pushed []time.Duration
 	// RoutesPushed counts the shards in those updates.
 	RoutesPushed int
+	// HeardAt is when anything last came.
+	HeardAt time.Duration
 
 	link    *link
 	calls   map[uint64]*Call
@@ -43,6 +45,7 @@ func (c *Cluster) DialWithToken(n *Node, serial access.TokenID, tenant access.Te
 		blocked: func() bool { return conn.stalled },
 		broken:  func() { conn.Broken = true },
 		receive: func(r *api.Response) {
+			conn.HeardAt = c.Now()
 			if call := conn.calls[r.Id]; call != nil {
 				call.Answers = append(call.Answers, r)
 			} else if r.Routes != nil {

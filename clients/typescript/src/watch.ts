@@ -88,11 +88,12 @@ async function* follow(
       const called = now();
       onCall?.(called);
       for await (const event of connection.stream(
-        prepare("watch", { ...request, after, pages: true, ...cluster.date(asked) }),
+        prepare("watch", { ...request, after, pages: true, waiting: true, ...cluster.date(asked) }),
         Infinity,
         call.signal,
       )) {
         watchdog.heard();
+        if (event.type === "WAITING") continue; // It keeps its place in the node's line.
         if (event.type === "PAGE") {
           pages.push(event);
           continue;

@@ -36,8 +36,9 @@ type transfers struct {
 	queue []transfer
 	// movedAt is when a page was last sent, or the queue began.
 	movedAt time.Duration
-	// asked is set while the next page waits for the node's budget.
-	asked bool
+	// asked is set while the next page waits for the node's budget. toldAt is when that began, or the client last heard of it.
+	asked  bool
+	toldAt time.Duration
 }
 
 // SnapshotSender returns how to send the snapshots of a request, which may or may not take pages.
@@ -79,15 +80,17 @@ func (s *Session) sendPaged(what *watch.Transfer) {
 // sendPage has the next page of the oldest transfer wait for the node's budget, if the connection has
 // room. It reports whether that transfer has ended instead, so that the next may begin.
 func (s *Session) sendPage() bool {
-	if len(s.transfers.queue) == 0 || s.transfers.asked {
+	if len(s.transfers.queue) == 0 {
 		return false
 	}
 	switch t := s.transfers.queue[0]; {
+	case s.transfers.asked:
+		s.tellOfWaitingPage()
 	case !t.Wanted():
 		s.dropTransfer()
 		return true
 	case s.hasRoomForPage():
-		s.transfers.asked = true
+		s.transfers.asked, s.transfers.toldAt = true, s.set.host.Now()
 		s.set.host.Bulk.Ask(flow.Flow{Kind: flow.Snapshots, Tenant: s.tenant}, s.set.pageBytes(), s.sendGrantedPage)
 	case s.set.host.Now()-s.transfers.movedAt > timing.StalledTransfer: // It keeps registrations in memory that may have ended since.
 		s.dropTransfer()
@@ -95,6 +98,14 @@ func (s *Session) sendPage() bool {
 		return true
 	}
 	return false
+}
+
+// tellOfWaitingPage keeps the client from taking the wait for silence. It would subscribe again, and its pages so far would be thrown away.
+func (s *Session) tellOfWaitingPage() {
+	if now := s.set.host.Now(); now-s.transfers.toldAt >= api.ProgressInterval/2 {
+		s.transfers.toldAt = now
+		s.Send(&api.Response{Arriving: true})
+	}
 }
 
 func (s *Session) hasRoomForPage() bool { return !s.Backlogged() && s.hasRoomForSnapshot() }

@@ -148,6 +148,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		case outcome != history.Found:
 			answer.Code, answer.Message = api.Code_RETRY, err.Error()
 		}
+		if m.WithoutData {
+			page.Bytes = dropData(answer.Entries)
+		}
 		isLast := page.Next == q.End() || len(page.Entries) >= q.MaxRecords
 		session.EndScanWith(page.Bytes, isLast, func() {
 			answer.StalenessUs = api.Micros(staleness + host.Padded(now()-began))
@@ -155,6 +158,15 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		})
 	}
 	s.readToStart(session, q, answerWith)
+}
+
+// dropData leaves the entries' positions and times, and returns about the size of those.
+func dropData(entries []*api.Entry) (bytes int) {
+	for _, e := range entries {
+		e.Data, e.Headers = nil, nil
+		bytes += e.Cost()
+	}
+	return bytes
 }
 
 func (s *shard) markUnsure(entries []*api.Entry) []*api.Entry {

@@ -123,8 +123,10 @@ func (g *Gateway) ReadLast(ctx context.Context, r *api.ReadLastRequest) (*api.Re
 func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) error {
 	called := time.Now()
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
+		var pulse waitingPulse
+		defer pulse.stop()
 		return guard.Gather(ctx, func(room request.Room) error {
-			return g.watch(ctx, client.OnBehalfOf(t.client, request.Origin{Room: room}), r, called, stream.Send)
+			return g.watch(ctx, client.OnBehalfOf(t.client, request.Origin{Room: room}), r, called, &pulse, stream.Send)
 		})
 	})
 }
@@ -132,11 +134,18 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 // watch ends only with an error. While send blocks, the client stops giving the
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
 // It leaves that cursor in r, so that another call goes on from there.
-func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchRequest, called time.Time, send func(*api.Event) error) error {
+func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchRequest, called time.Time, pulse *waitingPulse, send func(*api.Event) error) error {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return err
 	}
+	wait := func() {
+		if r.Waiting {
+			pulse.start(func() bool { return isBeyond(r, cluster.Shards, g.reach()) }, send)
+		}
+	}
+	wait()
+	defer wait() // It may next wait for room.
 	asked := noLaterThan(askedAt(called, r.WaitedMs), r.AskedByUnixMs)
 	since, err := client.ParseTimeAsOf(r.Since, countFrom(r.Since, asked, r.AskedUnixMs))
 	if err != nil {
@@ -160,6 +169,7 @@ func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchReque
 		if misleads(e, r, cluster.Shards, g.reach()) {
 			continue
 		}
+		pulse.stop()
 		event := fromEvent(e, cursor())
 		if !e.AsOf.IsZero() {
 			event.AsOfMs = asOfMillis(e.AsOf, called)

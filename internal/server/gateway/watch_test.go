@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -148,21 +147,35 @@ func (c crowdedConn) Send(r *api.Request) {
 }
 
 func TestANewWatchBehindItsTokensCrowdIsNotSilent(t *testing.T) {
-	if knownbug.Expect(t, "new-watch-silent-behind-a-crowd", `the watch was silent for over 5 s`) {
-		return
+	for name, c := range map[string]struct {
+		waiting bool
+		reach   node.Reach
+		pulses  int
+	}{
+		"it asks for a pulse":        {true, node.Reach{}, 5},
+		"it doesn't know that event": {false, node.Reach{}, 0},
+		"its shard is beyond reach":  {true, node.Reach{Beyond: []uint32{0}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
+					return crowdedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}
+				}, func() node.Reach { return c.reach })
+				defer g.Close()
+				ctx, cancel := context.WithTimeout(t.Context(), 11*time.Second)
+				defer cancel()
+				stream, err := serveInMemory(t, g).Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}, Waiting: c.waiting})
+				check(t, err)
+				pulses := 0
+				for e, err := stream.Recv(); err == nil; e, err = stream.Recv() {
+					if pulses++; e.Type != api.Event_WAITING || e.Cursor != "" {
+						t.Errorf("got %v", e)
+					}
+				}
+				if pulses != c.pulses {
+					t.Errorf("there were %d pulses in 11 s, want %d", pulses, c.pulses)
+				}
+			})
+		})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
-			return crowdedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}
-		}, func() node.Reach { return node.Reach{} })
-		defer g.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-		defer cancel()
-		stream, err := serveInMemory(t, g).Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}})
-		check(t, err)
-		began := time.Now()
-		if stream.Recv(); time.Since(began) > 5*time.Second { // A refusal would do too.
-			t.Error("the watch was silent for over 5 s")
-		}
-	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -153,4 +154,36 @@ func TestAGroupsBacklogGivesWayToAppends(t *testing.T) {
 		member.Start()
 		return func() int { return len(member.Handled) }
 	})
+}
+
+// Each watcher gets a page only every few seconds. A client that heard nothing meanwhile would begin again.
+func TestACrowdThatWaitsForItsSnapshotsPagesIsToldSo(t *testing.T) {
+	s := begin(t, sim.Config{LinkRate: linkRate, Tuning: node.Tuning{PageRecords: 64}})
+	for i := range 150 {
+		in := &api.Instance{Service: billing, Instance: fmt.Sprint(i, strings.Repeat("n", 200)), TtlMs: 3_600_000}
+		s.client.Write(&api.Write{Name: billing, Register: in}).Must()
+	}
+	writer := s.Writer(0)
+	writer.SetLinkRate(250_000)
+	var conns []*sim.Conn
+	for range 100 {
+		conns = append(conns, s.Dial(writer))
+	}
+	s.Run(time.Second)
+	var calls []*sim.Call
+	for _, conn := range conns {
+		calls = append(calls, conn.Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Service(billing), Credit: 1 << 20, Pages: true}}))
+	}
+	s.Run(api.ProgressInterval)
+	isWhole := func(r *api.Response) bool { return r.Restart == api.Restart_RESTART_FIRST }
+	for end, waiting := s.Now()+time.Minute, true; waiting; s.Run(100 * time.Millisecond) {
+		waiting = false
+		for i, conn := range conns {
+			if !slices.ContainsFunc(calls[i].Answers, isWhole) {
+				waiting = true
+				s.expect(s.Now()-conn.HeardAt < api.ProgressInterval, "a watcher has heard nothing for %v", s.Now()-conn.HeardAt)
+				s.expect(s.Now() < end, "a snapshot is still incomplete")
+			}
+		}
+	}
 }

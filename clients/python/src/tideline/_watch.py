@@ -77,7 +77,8 @@ async def _follow(
     cluster: Cluster, request: api.WatchRequest, asked: float, on_call: Callable[[float], None] | None = None
 ) -> AsyncGenerator[Event]:
     """Yields each event once and in order, through any number of calls. `on_call` gets the time of each."""
-    request.pages, begun, silences = True, False, 0
+    request.pages = request.waiting = True
+    begun, silences = False, 0
     while True:
         async with contextlib.AsyncExitStack() as stack:
             if not silences:  # So that no turn is spent on waiting for a node.
@@ -115,6 +116,8 @@ async def _whole_events(node: Connection, request: api.WatchRequest, silence: fl
     pages = Event()
     async with contextlib.aclosing(node.stream("Watch", request, silence)) as events:
         async for event in events:
+            if event.type == Event.WAITING:  # It keeps its place in the node's line.
+                continue
             if event.type in (Event.PAGE, Event.SNAPSHOT, Event.RESYNC):
                 pages.MergeFrom(event)
                 if event.type == Event.PAGE:
