@@ -248,3 +248,9 @@ These lines stand as they were, so the runs count as breaches. Only the pages ha
 - **Old:** A silent follower is replaced after 1.5 s (20 s if busy), and a dead voter after 2 s, given a spare node. (F, G)
 - **New:** Given a spare node, a node that falls silent loses its vote and its places as a follower within 1 s, busy or not, and one that is stopped by SIGTERM before it exits; a second failure then stops no shard. A busy cluster may leave those places empty for 20 s. (F, G)
 - **Why:** stronger: see [ready for a second failure](second-failure.md). The price is that a stall of 0.65 to 1.5 s now moves followers, and one of up to 2 s a vote.
+
+## 32: a watch that waits in line
+
+- **Old:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards.
+- **New:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards. Before its first event it may wait in line for longer, and then gets WAITING as often, for up to a minute, if it sets `waiting`.
+- **Why:** a new watch behind a crowd was [silent all the same](bugs/new-watch-silent-behind-a-crowd.md), which is still listed for callers that don't ask.

@@ -118,6 +118,7 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/revoked token", func(t *testing.T) { checkAppendsAfterARevocation(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new authority", func(t *testing.T) { checkNewAuthority(t, l, dirs[l.name]) })
 			t.Run(l.name+"/staleness", func(t *testing.T) { checkWatchedListsStateTheirStaleness(t, l, dirs[l.name]) })
+			t.Run(l.name+"/crowd", func(t *testing.T) { checkCrowdOfWatches(t, l, dirs[l.name]) })
 			t.Run(l.name+"/late and lost writes", func(t *testing.T) { checkLateAndLostWrites(t, l, dirs[l.name]) })
 			t.Run(l.name+"/awkward node", func(t *testing.T) { checkAwkwardNode(t, l, dirs[l.name]) })
 			t.Run(l.name+"/early member", func(t *testing.T) { checkMemberThatStartsInAnOutage(t, l, dirs[l.name]) })
