@@ -252,5 +252,5 @@ These lines stand as they were, so the runs count as breaches. Only the pages ha
 ## 32: a watch that waits in line
 
 - **Old:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards.
-- **New:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards. Before its first event it may wait in line for longer, and then gets WAITING as often, for up to a minute, if it sets `waiting`.
-- **Why:** a new watch behind a crowd was [silent all the same](bugs/new-watch-silent-behind-a-crowd.md), which is still listed for callers that don't ask.
+- **New:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards. One that sets `waiting` gets WAITING as often, for up to a minute, while it is in line for its first event.
+- **Why:** a new watch behind a crowd was [silent all the same](bugs/new-watch-silent-behind-a-crowd.md), which breaks this promise, and is still listed for callers that don't ask. The old sentence is unchanged.
