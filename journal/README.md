@@ -39,6 +39,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
 - [After a loss, a shard refuses its older state and its locks until an operator speaks](doubt-after-a-loss.md)
+- [A node that is short of packets or CPU spaces its clients' packets](exchanges.md)
 - [Keeping the quick failover on at peak load](failing-over-at-peak.md)
 - [Real faults without root](faults-without-root.md)
 - [Fences: the log refuses a lock's former holder](fences.md)
@@ -115,6 +116,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Tenants are seen through the status, which a token that only monitors may read](seeing-tenants.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [One loop, which shares its applying by fork and join](several-loops.md)
+- [A caller may have its appends shed in a lasting overload](shedding.md)
 - [A node that is short of CPU works in larger batches](short-of-cpu.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)

@@ -114,6 +114,7 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/own tests", func(t *testing.T) {
 				run(t, "env", script(dirs[l.name], l.exec(l.tests), addrVariable(startCluster(t).Addrs()...))...)
 			})
+			t.Run(l.name+"/spacing", func(t *testing.T) { run(t, "env", script(dirs[l.name], l.exec("spacing"))...) })
 			t.Run(l.name+"/credentials", func(t *testing.T) { checkCredentials(t, l, dirs[l.name]) })
 			t.Run(l.name+"/revoked token", func(t *testing.T) { checkAppendsAfterARevocation(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new authority", func(t *testing.T) { checkNewAuthority(t, l, dirs[l.name]) })
