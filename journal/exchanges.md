@@ -29,7 +29,7 @@ One binary with the spacing on and off, in turn on a 32-thread virtual machine, 
 
 The run of 653 ms was not traced. The calm runs follow the host, so they show no cost, and can't rule out one of 5%. In the simulator, plenty of packets leave T at 0. A lone append is far below 2,000 packets a second, so it is never spaced.
 
-With five nodes on one core each, TLS and scale 0.35, one pair had 10 / 105 with the spacing and 5 / 107 without. So **no gain is shown where only CPU is short,** and the median can be worse.
+With five nodes on one core each, TLS and scale 0.35, one pair had 10 / 105 with the spacing and 5 / 107 without. With three nodes on one shared core, at 10,000 appends a second, one pair had 33 / 198 and 49 / 290. So **no sure gain is shown where only CPU is short,** and the median can be worse.
 
 ## What differs from the trial, and why
 
