@@ -40,7 +40,14 @@ The stories of `backfill_test.go` have links of 20 Mbit/s, a calm p99 of 21 to 2
 
 ## Results
 
-The review's case now serves all 60 appends a second beside the readers.
+| one run each | before | now |
+| --- | --- | --- |
+| The review's case: appends a second; median and longest wait | 11; 9.3 s and 20 s (the review's run) | 60; 6 ms and 80 ms. Calm is 6 and 10 ms |
+| Its readers | 25 Mbit/s | 5 Mbit/s |
+| `backfill.json`, shortened: each second's p99 | not run | 124 ms for 2 s, then 10 to 29 ms. Calm is 3 to 10 |
+| A backup of 800 MB that compresses well, from three idle nodes (three runs) | | 1.0 to 1.4 s |
+
+So **a p99 within twice calm is missed on real links**. Most of the stories meet it.
 
 **The herd is no faster.** The aim was 2 s inside the horizon and 6 s beyond. On 32 threads, with up to seven of them withheld by the host, `herd.json` shortened took 8.1 and 8.5 s inside against 9.5 and 7.5 s before, and 14.4 s beyond against 15.4 s. Appends' p99 meanwhile was no better, and beyond the horizon it was 170 to 520 ms against 85 to 270. Other changes went in between those commits, and the cause was not traced. The machine was full, so a higher rate would come out of the appends. What would help is fewer cycles for each delivery, in the nodes and the clients.
 

@@ -160,3 +160,27 @@ func TestANoisyMachineDoesNotHoldTheFlowsDown(t *testing.T) {
 		}
 	}
 }
+
+// Short queues begin at half of what the link can spare, and one stands only beyond all of it.
+func TestTheFlowsLeaveRoomForBursts(t *testing.T) {
+	const capacity = 8 << 20
+	n, queued, ticks := newReadingNode(), 0, 0
+	n.load = func() (l Load) {
+		ticks++
+		if sent := bulkPerSecond(n.spare.sent); sent > capacity {
+			l.Delay = 60 * time.Millisecond
+		} else if sent > capacity/2 {
+			l.Delay = 4 * time.Millisecond
+		}
+		if l.Delay > 0 {
+			queued++
+		}
+		return l
+	}
+	n.keepReading(Flow{}, 256<<10)
+	n.play(20 * time.Second)
+	queued, ticks = 0, 0
+	if got := n.play(30 * time.Second); got < capacity/4 || queued > ticks/4 {
+		t.Errorf("it allows %d KiB/s, and there was a queue in %d of %d ticks", got>>10, queued, ticks)
+	}
+}

@@ -205,8 +205,8 @@ var healthHeuristics = []Heuristic{
 			{"protocol/flow/spare.go", "case s.standingFor >= timing.StandingQueue &&", "case false &&"},
 		}},
 	{"bulk-holds-delay", "a backfill takes all that appends leave of a link, and their bursts queue behind it",
-		story("TestReadsOfHistoryGiveWayToAppends"), []Edit{
-			{"protocol/flow/spare.go", "case inUse && fault > 0:", "case false:"},
+		Test{"protocol/flow", "TestTheFlowsLeaveRoomForBursts"}, []Edit{
+			{"protocol/flow/spare.go", "switch fault := s.fault(); {", "switch fault := -1.0; {"},
 		}},
 	{"bulk-accepts-jitter", "jitter is taken for a queue, and repair and backups crawl",
 		Test{"protocol/flow", "TestJitterIsNoQueue"}, []Edit{
