@@ -43,11 +43,11 @@ On a quiet virtual machine with 32 cores, against 081f4184. The new build also h
 | new | 0.06 | 26 (42) | 31 (87) | 28 (30) | 10.0, 10.5, 10.7 | 12.5; **242; 438** |
 
 - In the steady state the usual p99 is 1.1 times that before packing. In the one good run of the old build it was 1.3 times, from a higher start.
-- **The last run stalled twice,** for up to 0.6 s, at about 36 and 66 s. Those are the times at which passes begin. The other run of that build didn't, and the old build had lesser stalls at 72 to 80 s. We did not trace them, so they may be ours or the host's disk.
+- **The last run stalled twice,** for up to 0.6 s, at about 36 and 66 s. Those are the times at which passes begin. The other run of that build didn't, and the old build had lesser stalls at 72 to 80 s. We did not trace them, so they may be ours or the host's disk. A lone Store at that load had no sync over 21 ms around the starts of its passes.
 - Packing and purging add 0.7 to 0.8 core to five nodes, where they added 1.0 to 1.4. **That is not the small fraction that we aimed at.**
 - That is two runs of each build, and one of the old ones was starved.
 
-The steps were timed apart only on two cores of a machine so busy that everything took twice as long. Steps 1 and 2, with part of 5 and 6, took the packer from 35 s to 22 in a steady run of 140 s. All of them took it from 17 s to 7 in `BenchmarkPacking`. **The gain of each step by itself is not known.** One Store's garbage while it packs fell from 20–30 MB/s to 8–10, before the last buffers.
+The steps were timed apart only on two cores of a machine so busy that everything took twice as long. Steps 1 and 2, with part of 5 and 6, took the packer from 35 s to 22 in a steady run of 140 s. All of them took it from 17 s to 7 in `BenchmarkPacking`. **The gain of each step by itself is not known.** One Store's garbage while it packs fell from 20–30 MB/s to 4–7.
 
 At a quarter of the load with `--pack-after 60s`, on 14 busy cores, the five packers took 1.05 cores before and 0.82 after, in one pair of runs. Packs were small there, and a fifth of the work was [writing them again](packs.md#other-choices). We did not count the bytes that each build packed meanwhile.
 

@@ -31,11 +31,20 @@
 | the same on ext4 with a journal, on a loop device of a busy machine, one run: µs; flushes; kB to the device | 2,486; 2.0; 17 | 701; 1.0; 5 |
 | a batch's mean write and sync in [the runs of `calm.json`](cheap-packing.md#figures), with five nodes on one disk, ms | 1.83, and 3.4 when starved | 1.08, 1.00 |
 
-The lone append gains only by the zeros. Most of each `calm.json` run came before the first spare, so **recycling's own share is not measured apart.** A run without the zeros gave 1.8 ms, but it was starved and had another change.
+The lone append gains only by the zeros. Most of each `calm.json` run came before the first spare. A run without the zeros gave 1.8 ms, but it was starved and had another change.
+
+**Recycling's own share is in the tail.** `BenchmarkSteadyPacking` gets its first spare after about 70 s. On seven cores of its own, with memory that had not been touched beforehand, one run each:
+
+| a sync's wait, ms, for each 10 s | zeros ahead, while packing (40 to 70 s) | recycled (80 to 110 s) |
+| --- | --- | --- |
+| on a shared disk: p50; p99 | 0.82–0.89; 7.2–8.1 | 0.72–0.85; **1.8–2.8** |
+| in memory: p50; p99 | 0.31–0.37; 1.5–5.3 | 0.28–0.32; **0.6–0.7** |
+
+We take the first column's tail for the first touch of up to a megabyte of fresh pages, which the zeros put on one batch in seventeen. Fewer zeros might trade it for a higher median, and were not tried.
 
 **The third more bytes were mostly bookkeeping.** Linux charges a process for the whole large folio that a small write dirties, but ext4 sends only the dirty blocks. Under `BenchmarkSteadyLoad` on the loop device, the process was charged 3.0 bytes for each byte of payload in place of 1.2, while the device took 694 MB in place of 688. So `/proc/PID/io`, and the bench's `disk_bytes_per_payload_byte`, now overstate. The zeros are real, though: a node whose batches are between about 4 and 64 KiB writes its log twice until it has spares. XFS was not measured.
 
-**The index.** `Index.Add` grew each shard's slots step by step, which was 6% of a node's garbage. A file's index now begins with the room that the last one needed. One Store's garbage before packing fell from 5.9 to 3.7 MB/s, of which 2 were the sidecars' buffer, which is now kept too. The slots themselves aren't reused, since readers hold them without a lock.
+**The index.** `Index.Add` grew each shard's slots step by step, which was 6% of a node's garbage. A file's index now begins with the room that the last one needed. One Store's garbage before packing fell from 5.9 to 3.7 MB/s, and to 1.9 once the sidecars' buffer was kept too. The slots themselves aren't reused, since readers hold them without a lock.
 
 ## Tests
 

@@ -21,7 +21,7 @@ func BenchmarkSteadyPacking(b *testing.B) {
 	m.store.Drop(nil)
 	load := newSteadyLoad()
 	var ends [][shardsPerNode]record.Offset
-	fmt.Println("    s  cores  sync ms: p50    p99  p99.9  garbage MB/s  unpacked MB  on disk MB")
+	fmt.Println("    s  cores  sync ms: p50    p99  p99.9 longest  garbage MB/s  unpacked MB  on disk MB")
 	for b.Loop() {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -29,9 +29,9 @@ func BenchmarkSteadyPacking(b *testing.B) {
 		cpu = cpuTime(m) - cpu
 		runtime.ReadMemStats(&after)
 		slices.Sort(syncs)
-		ms := func(q float64) float64 { return syncs[int(q*float64(len(syncs)))].Seconds() * 1e3 }
+		ms := func(q float64) float64 { return syncs[int(q*float64(len(syncs)-1))].Seconds() * 1e3 }
 		ends = append(ends, load.ends)
-		fmt.Printf("%5d %6.3f %13.2f %6.2f %6.2f %13.1f %12d %11d\n", 10*len(ends), cpu.Seconds()/period.Seconds(), ms(0.5), ms(0.99), ms(0.999),
+		fmt.Printf("%5d %6.3f %13.2f %6.2f %6.2f %7.2f %13.1f %12d %11d\n", 10*len(ends), cpu.Seconds()/period.Seconds(), ms(0.5), ms(0.99), ms(0.999), ms(1),
 			float64(after.TotalAlloc-before.TotalAlloc)/1e6/period.Seconds(), m.store.unpackedBytes.Load()/1e6, m.store.Usage().LogBytes/1e6)
 		if len(ends) <= retainedPeriods {
 			continue
