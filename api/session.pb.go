@@ -2082,6 +2082,8 @@ type Scan struct {
 	SkipTrimmed bool `protobuf:"varint,40,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
 	// With SHARD: give floors as skip_trimmed does, but leave out only what is gone.
 	ListRemoved bool `protobuf:"varint,157,opt,name=list_removed,json=listRemoved,proto3" json:"list_removed,omitempty"`
+	// The entries are wanted only for their positions and times. Nodes of 0.4.0 send them whole.
+	WithoutData bool `protobuf:"varint,158,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
 	// The history that from is an offset of. If this one has not gone the same way that far,
 	// the answer is LOST. Unset is this one.
 	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
@@ -2185,6 +2187,13 @@ func (x *Scan) GetSkipTrimmed() bool {
 func (x *Scan) GetListRemoved() bool {
 	if x != nil {
 		return x.ListRemoved
+	}
+	return false
+}
+
+func (x *Scan) GetWithoutData() bool {
+	if x != nil {
+		return x.WithoutData
 	}
 	return false
 }
@@ -3282,6 +3291,8 @@ type Response struct {
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
 	// With the answer to a Want, from a node that rations: credit for appends of this cost.
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
+	// With granted: the node has rationed for seconds, and no fault explains that. Its clients' backlogs may never drain.
+	LastingOverload bool `protobuf:"varint,51,opt,name=lasting_overload,json=lastingOverload,proto3" json:"lasting_overload,omitempty"`
 	// With id 0, if the Hello had spaced: the node is short of packets or CPU, or with 0 no longer is. Send it
 	// one packet in so many microseconds, and wait for an answer before the next, for up to three times as long.
 	// Renewals, pings, hedges and credit need not wait. The node may hold an answer for this long, and a delivery for twice that.
@@ -3668,6 +3679,13 @@ func (x *Response) GetGranted() uint32 {
 		return *x.Granted
 	}
 	return 0
+}
+
+func (x *Response) GetLastingOverload() bool {
+	if x != nil {
+		return x.LastingOverload
+	}
+	return false
 }
 
 func (x *Response) GetSpacingUs() uint32 {
@@ -5505,7 +5523,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\"/\n" +
 	"\x03Arc\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\x8c\x03\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xb0\x03\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -5516,7 +5534,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12#\n" +
 	"\rknows_headers\x18\b \x01(\bR\fknowsHeaders\x12!\n" +
 	"\fskip_trimmed\x18( \x01(\bR\vskipTrimmed\x12\"\n" +
-	"\flist_removed\x18\x9d\x01 \x01(\bR\vlistRemoved\x12\x1e\n" +
+	"\flist_removed\x18\x9d\x01 \x01(\bR\vlistRemoved\x12\"\n" +
+	"\fwithout_data\x18\x9e\x01 \x01(\bR\vwithoutData\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x02R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
@@ -5644,7 +5663,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xab\x10\n" +
+	"\x06_maker\"\xd6\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5700,7 +5719,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
-	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12\"\n" +
+	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12)\n" +
+	"\x10lasting_overload\x183 \x01(\bR\x0flastingOverload\x12\"\n" +
 	"\n" +
 	"spacing_us\x182 \x01(\rH\x01R\tspacingUs\x88\x01\x01\x122\n" +
 	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12<\n" +

@@ -1464,6 +1464,18 @@ func (m *Scan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.WithoutData {
+		i--
+		if m.WithoutData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ListRemoved {
 		i--
 		if m.ListRemoved {
@@ -2887,6 +2899,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.LastingOverload {
+		i--
+		if m.LastingOverload {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.SpacingUs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SpacingUs))
@@ -5159,6 +5183,9 @@ func (m *Scan) SizeVT() (n int) {
 	if m.ListRemoved {
 		n += 3
 	}
+	if m.WithoutData {
+		n += 3
+	}
 	if m.History != nil {
 		n += 10
 	}
@@ -5686,6 +5713,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.SpacingUs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SpacingUs))
+	}
+	if m.LastingOverload {
+		n += 3
 	}
 	l = len(m.ExpiryHeldReason)
 	if l > 0 {
@@ -10162,6 +10192,26 @@ func (m *Scan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListRemoved = bool(v != 0)
+		case 158:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutData = bool(v != 0)
 		case 200:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -13531,6 +13581,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpacingUs = &v
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastingOverload", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastingOverload = bool(v != 0)
 		case 55:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHeldReason", wireType)
@@ -21826,6 +21896,26 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ListRemoved = bool(v != 0)
+		case 158:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutData = bool(v != 0)
 		case 200:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -25241,6 +25331,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpacingUs = &v
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastingOverload", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastingOverload = bool(v != 0)
 		case 55:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHeldReason", wireType)

@@ -77,9 +77,14 @@ async def _follow(
     cluster: Cluster, request: api.WatchRequest, asked: float, on_call: Callable[[float], None] | None = None
 ) -> AsyncGenerator[Event]:
     """Yields each event once and in order, through any number of calls. `on_call` gets the time of each."""
-    request.pages, begun, silences = True, False, 0
+    request.pages = request.waiting = True
+    begun, silences = False, 0
     while True:
         async with contextlib.AsyncExitStack() as stack:
+            if not silences:  # So that no turn is spent on waiting for a node.
+                await cluster.current(math.inf if begun else cluster.deadline())
+            started = await cluster.starting.enter()
+            stack.callback(started)
             if silences:  # A node that has a pulse may still be unable to hear the watched shards.
                 node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
             else:
@@ -92,6 +97,7 @@ async def _follow(
             stack.push_async_callback(events.aclose)
             try:
                 async for event in events:
+                    started()
                     request.after, begun, silences = event.cursor or request.after, True, 0
                     yield event
                     if on_call and event.type == Event.PROGRESS and time.monotonic() - called > LONGEST_DATED_CALL:
@@ -110,6 +116,8 @@ async def _whole_events(node: Connection, request: api.WatchRequest, silence: fl
     pages = Event()
     async with contextlib.aclosing(node.stream("Watch", request, silence)) as events:
         async for event in events:
+            if event.type == Event.WAITING:  # It keeps its place in the node's line.
+                continue
             if event.type in (Event.PAGE, Event.SNAPSHOT, Event.RESYNC):
                 pages.MergeFrom(event)
                 if event.type == Event.PAGE:
