@@ -30,8 +30,8 @@ type Config struct {
 	// Relay makes the client send all its work through one node, and keep a second as a standby, in
 	// place of a connection to each. Both are drawn from all the nodes, or with OnlyAddrs from Addrs.
 	//
-	// The client and the nodes then exchange fewer packets. It is off because the hop lengthens each call: turn it on
-	// if the nodes are short of packets, or so many that a client has little for each (journal/relay.md).
+	// It is off because the hop adds about 3 ms to a call, and a fifth to the nodes' CPU. Turn it on if
+	// a connection from every client to every node is too many (journal/relay.md).
 	Relay bool
 	// Timeout bounds a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
