@@ -49,6 +49,8 @@ The same five nodes. The rate counts the node's start, about 0.7 s. Appends are 
 **The rate meets the aim of 400 MiB/s, and the p99 misses that of 1.5 times calm.** Repair adds 4 to 5 ms to it, and 0.1 to 0.4 ms to the median. The budget yields only to turns that are over 2 ms late, and these disks are in memory, so calm is very quick.
 We think that the rest is the collector: the new node allocates each byte twice, a gigabyte a second. Reusing those buffers is the next thing to try. No real disk was measured, nor a cluster at Harborline's load.
 
+With peers of release 0.4.0, which don't end their pages above packs, 1,207 MiB took 5.9 s, four fifths of it by pages. Every event was read back with another node down.
+
 Three nodes in three zones, on seven cores, behind a switch in user space, with 1,050 MiB of packs:
 
 | way between zones | time | the appends' p99, ms | calm, ms |
