@@ -11,7 +11,7 @@ import (
 // Pending lists a group's streams with unacknowledged events: the api.MaxPending oldest, in that order. It needs cluster version 4.
 //
 // A stream counts as running from when it is sent, unless its member says that it waits, until its acknowledgement arrives.
-// So the states are right for tasks that take over about 100 ms.
+// So the states are right for tasks that take over about 100 ms. A member built with 0.4.0 never says that one waits.
 func (c *Client) Pending(ctx context.Context, group string) (oldest []*api.PendingStream, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()

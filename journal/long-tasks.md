@@ -55,3 +55,24 @@ The review's load, on three nodes that shared three busy cores with all nine gro
 | 1 | 30,000 to 42,000 | 643, 392 and 663 | 399, 317 and 411 |
 | 4 | 5,300 to 7,300 | 129, 109 and 123 | 0 |
 | 32 | 100 | 100, 109 and 96 | 0 |
+
+That was before the rule for quick handlers below. In the simulator, 16 seeds of the first row gave 534 to 820 ms, where one queue has 461. The rest of the gap is probably order: each node lends its own oldest stream, and a member takes its own waiting streams first.
+
+**Quick handlers.** Members that do nothing work off a backlog on three nodes with 32 shards, on 14 quiet cores. Thousands of events a second, in three runs each, taken in turn:
+
+| members and slots | before | first version | before | now |
+| --- | --- | --- | --- | --- |
+| 64 long streams, 1 × 32 | 477, 440, 437 | 398, 384, 405 | 564, 565, 532 | 894, 866, 824 |
+| the same, 4 × 32 | 1,336, 1,146, 1,214 | 926, 1,170, 1,010 | 1,430, 1,417, 1,452 | 1,374, 1,442, 1,472 |
+| the same, 4 × 1 | 1,283, 1,256, 1,269 | 1,224, 1,278, 1,245 | 1,498, 1,366, 1,708 | 1,786, 2,090, 1,643 |
+| 60,000 streams of one event, 1 × 32 | 98, 92, 101 | 102, 92, 101 | 150, 122, 146 | 113, 127, 139 |
+| the same, 4 × 32 | 264, 213, 248 | 205, 220, 249 | 355, 289, 291 | 241, 296, 293 |
+| the same, 4 × 1 | 291, 214, 281 | 198, 98, 221 | 163, 252, 283 | 270, 277, 287 |
+
+The wrong guess was that being full for 20 ms shows slow handlers. A backlog keeps quick ones full too, and moving their streams cost more than handling them. A member now also counts how many batches its slots begin. `Consume` won back the bookkeeping by taking the client's lock once for an event, and making no `Batch`. The two changes were measured only together.
+
+**Costs.** A stream with unacknowledged events takes about 850 bytes on its writer, against 600. A leave, and the first delivery after a failover, wait for one commit.
+
+## A failure that is lost with its writer
+
+At first a failure was reported once. An independent test found that 10 of 118 lost their count and their delay, in a run with 26 faults. A member now remembers its last failure of a stream as it does its successes. It reports that again if the event comes back uncounted, and recaps it before the stream moves. The count before the failure makes both harmless to repeat.
