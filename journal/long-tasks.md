@@ -71,6 +71,8 @@ That was before the rule for quick handlers below. In the simulator, 16 seeds of
 
 The wrong guess was that being full for 20 ms shows slow handlers. A backlog keeps quick ones full too, and moving their streams cost more than handling them. A member now also counts how many batches its slots begin. `Consume` won back the bookkeeping by taking the client's lock once for an event, and making no `Batch`. The two changes were measured only together.
 
+`make measure WHAT=groups`, with 300 members and 40,000 appends a second, was run twice each way. All events were handled in order. The calm p99 of members and watchers was 89 and 85 ms, then 56 and 53, before. It is 415 and 378, in a run that stalled both, then 65 and 62. The servers took 5.3 and 5.4 cores before, and 5.5 and 5.6 now.
+
 **Costs.** A stream with unacknowledged events takes about 850 bytes on its writer, against 600. A leave, and the first delivery after a failover, wait for one commit.
 
 ## A failure that is lost with its writer
