@@ -41,6 +41,7 @@ var Stories = map[string]Test{
 	"G3j": story("TestAStreamIsGivenOutOnlyOnceItsMembersEndOrResumptionIsCommitted"),
 	"G3k": story("TestAJoinBesideAFailoverWaitsForNoLongTask"),
 	"G3l": story("TestAResumedMemberKeepsItsTasksAndRepeatsNothing"),
+	"G6":  story("TestAHandlersDelayOutlivesItsWriter"),
 	"G3s": story("TestGroupsWhoseMembersHandleNothingShareABoundAndSkipNothing"),
 	"G7":  story("TestARedeployRepeatsNoTaskAndHoldsUpNoOther"),
 	"G9":  story("TestNoTaskWaitsBesideAFreeSlot"),
