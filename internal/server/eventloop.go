@@ -77,6 +77,7 @@ type eventLoop struct {
 	node      *node.Node
 	running   bool // False until run has begun.
 	inputs    turnInputs
+	hurry     hurry
 	turnBegan time.Duration
 	inTurns   time.Duration // The total time that they have taken.
 	leaveBy   time.Duration // 0 until the node is told to leave.
@@ -134,6 +135,8 @@ func (l *eventLoop) step() (next time.Duration) {
 	l.inTurns += at - began
 	l.noteReach(at)
 	l.poller.SetLeastGap(l.node.TurnGap())
+	l.inputs.hurried = l.hurry.follow(l.node.HealthNews(), at)
+	l.poller.SetHurried(l.inputs.hurried)
 	if m := l.node.Map(); m != nil && (m.Cluster != l.cluster.Load() || uint32(m.ClusterVersion()) != l.clusterVersion.Load()) {
 		l.clusterVersion.Store(uint32(m.ClusterVersion()))
 		l.cluster.Store(m.Cluster)

@@ -30,6 +30,8 @@ type turnInputs struct {
 	deferredAt time.Duration
 	// readAt is that of the input which is being handled, or 0.
 	readAt time.Duration
+	// hurried is set while a failover may be waiting for the turn. See hurry.go.
+	hurried bool
 
 	spent [classes]struct {
 		inputs int
@@ -46,7 +48,7 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 	each := func(inputs []input) (rest []input) {
 		for i := range inputs {
 			c := inputs[i].class
-			if c >= firstDeferrable && at-began >= turnSlice && t.spentOnClients() >= min((at-waitingSince)/2, longestShare) {
+			if c >= firstDeferrable && t.clientsHaveHadEnough(at-began, at-waitingSince) {
 				return inputs[i:]
 			}
 			if c == appends && t.spent[c].inputs%appendsPerPrefetch == 0 {
@@ -78,6 +80,14 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 	t.deferred = each(t.deferred)
 	t.deferredAt = at
 	return at
+}
+
+// clientsHaveHadEnough is given how long the turn has taken, and how long ago an earlier one stopped serving them.
+func (t *turnInputs) clientsHaveHadEnough(taken, waited time.Duration) bool {
+	if t.hurried {
+		return t.spentOnClients() >= hurriedSlice
+	}
+	return taken >= turnSlice && t.spentOnClients() >= min(waited/2, longestShare)
 }
 
 func (t *turnInputs) spentOnClients() (total time.Duration) {

@@ -366,6 +366,9 @@ func (d *Detector) NoteOwnNews() { d.noteChange() }
 // Pending reports whether Changed would be true.
 func (d *Detector) Pending() bool { return d.changed }
 
+// News returns a value that differs after each change in a member's health.
+func (d *Detector) News() time.Duration { return d.steadyAt }
+
 // Changed reports whether the view has had news since it was last called.
 func (d *Detector) Changed() bool {
 	changed := d.changed

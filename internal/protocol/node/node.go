@@ -189,6 +189,9 @@ func (n *Node) Spacing() time.Duration { return n.sessions.Spacing().Now() }
 // TurnGap returns the least time that the driver should leave between turns, so that partners get fewer packets too.
 func (n *Node) TurnGap() time.Duration { return n.sessions.Spacing().TurnGap() }
 
+// HealthNews returns a value that differs after each change in a member's health, which a failover may follow.
+func (n *Node) HealthNews() time.Duration { return n.detector.News() }
+
 // GroupStreams returns how many streams the node keeps in memory for consumer groups.
 func (n *Node) GroupStreams() int { return n.groups.Streams() }
 

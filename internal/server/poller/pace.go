@@ -63,6 +63,8 @@ type pace struct {
 	gap atomic.Int64
 	// least is a floor for the time between turns.
 	least atomic.Int64
+	// hurried is set while turns have no gap at all.
+	hurried atomic.Bool
 	// This window began at began, and has had the load that follows. Its number goes by the clock, since windows
 	// end late when the CPU is short. If they were counted, a crowd would then pass for clients that wait for each answer.
 	window                      atomic.Uint64
@@ -110,6 +112,9 @@ func stretchFor(starved float64) float64 {
 
 // turnGap returns the time between the protocol thread's rounds.
 func (p *Poller) turnGap() time.Duration {
+	if p.pace.hurried.Load() {
+		return 0
+	}
 	gap := time.Duration(p.pace.gap.Load())
 	if p.crew.working.Load() > 0 {
 		gap /= turnsPerRound
@@ -119,6 +124,9 @@ func (p *Poller) turnGap() time.Duration {
 
 // SetLeastGap keeps turns at least this far apart, whatever the load.
 func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap)) }
+
+// SetHurried says whether each turn is to begin as soon as it has an input, whatever the load and SetLeastGap.
+func (p *Poller) SetHurried(hurried bool) { p.pace.hurried.Store(hurried) }
 
 // gapFor returns the time between rounds, given the frames and the clients of a countWindow.
 func gapFor(frames, clients float64, crowded, helped bool) time.Duration {
