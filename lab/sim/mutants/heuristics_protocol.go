@@ -13,7 +13,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"replace-after", "working shards are sealed to replace a follower while others still lack a writer",
 		story("TestShardsGetWritersBeforeAnyFollowerIsReplaced"), []Edit{
-			{"protocol/placement/replicas.go", "case s.follower(m).IdleFor < c.replaceAfter(m):", "case false:"},
+			{"protocol/placement/replicas.go", "case !m.SeemsDead() && s.follower(m).IdleFor < c.replaceAfter(m):", "case false:"},
 		}},
 	{"handover-after", "a returning node writes before clients have connected to it",
 		story("TestClientsAreConnectedToAReturningNodeBeforeItWrites"), []Edit{
@@ -184,6 +184,22 @@ var protocolHeuristics = []Heuristic{
 	{"keep-in-memory", "a watcher that resumes after a moment is served from the disk",
 		story("TestAWatcherThatIsAThirdOfASecondBehindIsServedFromMemory"), []Edit{
 			{"protocol/shardlog/window.go", "int(timing.KeepInMemory / timing.Sweep)", "int(timing.Sweep / timing.Sweep)"},
+		}},
+	{"repair-window", "repair has two fetches in flight to each peer, however long the way",
+		story("TestRepairOverALongWayHasManyPacksInFlight"), []Edit{
+			{"protocol/history/repairpace.go", "min(w.size+1, widestWindow)", "firstWindow"},
+		}},
+	{"page-ends-above-packs", "one page that reaches into a pack sends all older packs by pages",
+		story("TestAPageOfRepairEndsAboveThePacksThatCanBeCopied"), []Edit{
+			{"protocol/history/fetch.go", "page = s.endAbovePacks(m, page)", ""},
+		}},
+	{"lost-piece", "one lost answer sends a whole pack by pages",
+		story("TestRepairAsksAgainForALostPiece"), []Edit{
+			{"protocol/history/packs.go", "c.lost < mostLostPieces", "false"},
+		}},
+	{"least-protected-first", "records with one copy left wait for those with two",
+		story("TestRepairBeginsWithTheShardsThatHaveOneCopyLeft"), []Edit{
+			{"protocol/history/repairplan.go", "r.protection++", ""},
 		}},
 	{"repair-burst", "repair runs well below its rate",
 		story("TestRepairReachesItsRateThoughTicksAreCoarse"), []Edit{
