@@ -2,7 +2,8 @@
 
 **Problem.** At Harborline's load a median append took 12 ms, where the hardware needs about 1. [Nearly all of it](where-the-time-goes.md) was six hand-overs between paced threads. A review's switches took only a fifth off.
 
-**Result.** RESULT
+**Result.** **The aims were missed.** They were 0.45 of the median and 0.35 of the tail, on 0.8 of the cores. At full load, with the generator on the same machine, one run had 0.7 of the median, the same tail and 1.06 of the cores. At a third of that load on 14 threads, the median is 0.35 to 0.85 of what it was.
+What holds it there is [waiting for a CPU](#why-a-thread-waits-beside-idle-cores), on a machine that is four fifths busy.
 
 ## How it was measured
 
@@ -45,7 +46,7 @@ So each sleep is a draw with a tail of milliseconds, and an append passes a doze
 | change | what it gained by itself |
 | --- | --- |
 | **A turn's mail begins the socket threads' rounds,** which write, read and write. Only the turns have a pace, and a large crowd's are 0.5 ms apart (`poller/thread.go`, `pace.go`). | Small, five nodes at scale 0.36: 8.6 / 16 became 4.9 / 14, for 9% more CPU. Nothing at full load, as above. |
-| **The protocol thread serves clients until its next turn is due,** and naps only after 0.1 ms without work (`help.go`). It does the work of a socket thread that is late, and fewer of those are hired. | See the next table. |
+| **The protocol thread serves clients until its next turn is due,** and naps only after 0.4 ms without work (`help.go`). It does the work of a socket thread that is late, and fewer of those are hired. | See the next table. |
 | A small crowd keeps the old gap, and gets no help. | Without this, scale 0.1 took 5.7 cores for 2.9 / 7.7, against 4.1 for 6.1 / 11 before. With it, 4.1 for 4.6 / 7.8. At scale 0.2 it is 5.4 for 4.9 / 14, against 5.3 for 7.0 / 13. |
 | The first 0.1 ms of a late waking is no starvation. Gaps stretch from 25% of waiting, up to the same 4 ms. | Not measured by itself. |
 | The threads yield to Go by `runtime.goyield`, which wakes no other thread and so seldom moves them. | Not measured by itself. An idle node took 0.156 cores against 0.162. Each move had cost an opening of `schedstat`, 2% of an overloaded node. |
@@ -59,11 +60,31 @@ Three nodes at scale 0.35 on the small machine, which is near to each node's ful
 | rounds follow turns | 13.4 / 57 (clients were spaced) | 4.4 | 1.6 | 15% |
 | and one pass of help before the nap | 6.8 / 27 | 5.0 | 1.9 | 15% |
 | help until 0.03 ms without work | 6.0 / 29 | 4.9 | 1.7 | 14% |
-| **until 0.1 ms** | 4.2 / 17 | 5.0 | 1.3 | 10% |
+| until 0.1 ms | 4.2 / 17 | 5.0 | 1.3 | 10% |
 | never a nap | 3.6 / 17, 4.6 / 17, and 10.3 / 39 | 4.9, 4.9, 5.0 | 1.0 to 1.2 | 9 to 13% |
 
-Staying awake costs no CPU at that load, since the sleeps and wake-ups that it spares cost as much.
+Staying awake costs no CPU at that load, since the sleeps and wake-ups that it spares cost as much. With five nodes at scale 0.28 it cost up to a fifth more, so help begins only when clients take half of a thread.
 Peers still wait for no client: the help ends when a turn is due, takes only sets that are free, and leaves large answers and relayed requests to the socket threads.
+
+## At full load
+
+These are of `silent.json` at e114da9b, which also has that day's other changes, such as recycled log files and the exchange. 0.4.0's nodes ran in turn, under the same clients. Four more runs lost 2 to 4.5 cores to the host, and had medians of 29 to 110 ms, 0.4.0's among them.
+
+| | p50 / p99 / p99.9 | server cores | suspicion to new epoch, ms | longest wait of the failover, ms | cores stolen |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 13.8 / 31 / 45 | 9.6 | 34 | 94 | 0.1 |
+| | 12.3 / 27 / 40 | 9.9 | 23 | 102 | 0.2 |
+| a nap after 0.1 ms | 10.9 / 48 / 75 | 9.9 | 39 | 137 | 0.0 |
+| | 11.0 / 35 / 48 | 10.7 | 15 | 126 | 0.4 |
+| **after 0.4 ms, as kept** | 9.2 / 28 / 38 | 10.3 | 14 | 111 | 0.0 |
+| after 0.1 ms, with hurried turns | 12.2 / 41 / 55 | 9.6 | 44 | 156 | 0.0 |
+| | 10.9 / 32 / 43 | 10.6 | 62 | 127 | 0.3 |
+| | 16.1 / 59 / 82 | 9.6 | 36 | 176 | 0.7 |
+
+Hurried turns change nothing when calm, so five runs had the same calm code, and differ by more than the kept row differs from some of them. **Every failover was longer than 0.4.0's, and we did not find which change causes that.**
+The protocol thread no longer sleeps, but is preempted instead: it still waits for a quarter of its time. About three socket threads work where the load needs one or two, since each burst hires one. Keeping them fewer is the next thing to try.
+
+With `node_cores: 2` and three nodes, nothing collapsed, and every append was acknowledged. At scales 0.3, 0.42 and 0.55 the waits were 5.1 / 35, 11 / 58 and 69 / 260, against 8.1 / 29, 13 / 71 and 96 / 243 before.
 
 ## Tried, and not kept
 
@@ -77,7 +98,7 @@ Peers still wait for no client: the help ends when a turn is due, takes only set
 | the protocol thread in real time | 4.4 / 39 |
 | all three in real time | 3.7 / 22 |
 
-HURRY
+**Hurried turns** (e114da9b). For 15 ms after news of a member's health, turns had no gap and gave clients 0.1 ms each. From suspicion to the new epoch took longer with them, as the table above shows. On the small machine it took 11, 13 and 35 ms, against 12 to 34.
 
 ## Not built
 

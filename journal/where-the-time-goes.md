@@ -1,6 +1,34 @@
 # Where the time goes: appends mostly wait for a turn, and a failover for a timeout and a rush
 
-This is the table to read before choosing what to speed up. It is of 6025aa12, before any speed work since 0.4.0.
+This is the table to read before choosing what to speed up.
+
+## Now
+
+This is one run of `silent.json` at e114da9b, with [turns that set the pace](pacing-by-need.md) and recycled log files. That entry has the other runs, which were all slower. The host withheld nothing. Times are means in ms.
+
+| stage | median | slowest 1% | median at 6025aa12 |
+| --- | --- | --- | --- |
+| The generator | 0.68 | 1.54 | 0.53 |
+| The client, until a node reads it | 1.03 | 3.79 | 1.76 |
+| The inbox | 0.95 | **7.18** | 1.43 |
+| The writer's turn | 0.21 | 1.57 | 0.27 |
+| The link, and the replica's turn | 1.34 | 2.77 | 1.52 |
+| The previous sync | 0.39 | 0.46 | 0.38 |
+| Write and sync | 0.78 | 0.94 | 1.11 |
+| From the sync to a turn | 0.54 | 0.73 | 0.78 |
+| The link, and the writer's turn | 1.52 | **5.24** | 1.94 |
+| Apply, until the answer is written | 1.33 | **7.10** | 2.58 |
+| The socket, and the client | 0.43 | 0.89 | 0.36 |
+| All, against a limit of about 1 | 9.2 | 32.2 | 12.7 |
+
+One node's protocol thread spent 40% of its time in turns, 35% on sockets or looking for work there, 24% waiting for a CPU and 1% asleep. The nodes used 10.3 cores and the clients 14.6, and 6.3 were idle.
+The silent node was suspected after 39 ms, the new epoch began at 53, and the longest append wait was 111 ms.
+
+**The hand-overs still take 6.7 ms, and gaps of 0.5 ms explain under 2 of them.** Most of the rest is waiting for a CPU, on a machine that the generator shares. Less CPU for each packet, on both sides, would gain more than a quicker pace.
+
+## At the start
+
+The rest is of 6025aa12, before any speed work since 0.4.0.
 
 **Method.** `tideline bench workloads/silent.json --brief`: Harborline's full load on five nodes, with the generator on the same 32-thread virtual machine. The busiest node goes silent. The stages come from [stamps](stamps.md) on 11,450 appends, and the threads' shares from the kernel's `schedstat`.
 Six runs alternated with six of 0.4.0's nodes under the same bench. The host withheld up to 5.8 cores. **Only the run below lost under half a core, so the table rests on one run.** Separate machines were not used.

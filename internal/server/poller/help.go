@@ -8,8 +8,8 @@ import "time"
 // It also keeps its CPU that way. On a busy machine, the kernel wakes a third of all sleepers on a CPU
 // that is taken, and leaves them there for milliseconds beside idle ones. See journal/pacing-by-need.md.
 
-// pollFor is how long the thread looks for more work before it naps. A longer look would cost more than the nap.
-const pollFor = 100 * time.Microsecond
+// pollFor is how long the thread looks for more work before it naps. With 100 µs, median waits were a fifth longer.
+const pollFor = 400 * time.Microsecond
 
 // help serves the socket threads' sets until the given time, or until they have nothing more.
 func (t *thread) help(until time.Duration) {
