@@ -159,6 +159,10 @@ func (st *memberStream) skipRepeats() {
 	if n > 0 {
 		repeats := st.dequeue(n)
 		st.run.seat.free(costOf(repeats))
+		// Once these are acknowledged the writer may give the stream away unasked, so it must know of those that it has yet to resend.
+		if st.confirms && len(st.queue) == 0 && st.run.first.Kind == api.Run_EVENTS && st.handled > repeats[n-1].Offset+1 {
+			st.run.seat.say(&api.RunAck{Kind: api.RunAck_RECAP, Shard: st.shard, Stream: st.name, Next: st.handled})
+		}
 		st.acknowledge(repeats)
 	}
 }

@@ -32,11 +32,10 @@ type Client struct {
 	cut     map[*Node]bool
 	alarmAt time.Duration
 	// troubled is set once the client has had a fault of its own, which L2 exempts.
-	troubled  bool
-	leases    []*Lease
-	consumers []*Consumer
-	serial    int
-	gateway   bool
+	troubled bool
+	leases   []*Lease
+	serial   int
+	gateway  bool
 	// behindBalancer is set if no node's own address can be reached.
 	behindBalancer bool
 	// While it is frozen, overdue has what it would have done. thawedAt is when that last ended.
@@ -131,7 +130,6 @@ func (cl *Client) dial(id clientcore.LinkID, addr string) {
 			cl.rearm()
 		},
 		broken: func() {
-			cl.upsetConsumers()
 			cl.session.Broken(id, errReset)
 			cl.rearm()
 		},
@@ -174,7 +172,6 @@ func (cl *Client) Avoid(n *Node) {
 // Mend undoes every Cut of this client.
 func (cl *Client) Mend() {
 	cl.cluster.Tracef("%v can reach every node", cl)
-	cl.upsetConsumers()
 	clear(cl.cut)
 	cl.cluster.pumpLinks()
 }
@@ -193,7 +190,6 @@ func (cl *Client) Thaw() {
 		return
 	}
 	cl.cluster.Tracef("%v thaws", cl)
-	cl.upsetConsumers()
 	overdue := cl.overdue
 	cl.frozen, cl.overdue, cl.alarmAt, cl.thawedAt = false, nil, never, cl.cluster.Now()
 	for _, f := range overdue {
@@ -231,7 +227,6 @@ func (cl *Client) Close() {
 
 func (cl *Client) trouble() {
 	cl.troubled = true
-	cl.upsetConsumers()
 	for _, l := range cl.leases {
 		l.protect(false)
 	}

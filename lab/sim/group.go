@@ -125,20 +125,9 @@ type task struct {
 
 // NewConsumer returns a consumer that has yet to Start.
 func (cl *Client) NewConsumer(g *api.GroupDefinition) *Consumer {
-	k := &Consumer{
+	return &Consumer{
 		client: cl, group: g, TTL: 2 * time.Second, Window: 1 << 20, Budget: 256 << 20, Concurrency: 8, MaxBatch: 1,
 		Handle: func(b *clientcore.Batch) (time.Duration, int) { return time.Millisecond, len(b.Entries) },
-	}
-	cl.consumers = append(cl.consumers, k)
-	return k
-}
-
-// upsetConsumers tells the checker that a fault of the client may have cost its members their connections.
-func (cl *Client) upsetConsumers() {
-	for _, k := range cl.consumers {
-		if k.current != nil {
-			k.current.checker.Upset(cl.cluster.Now())
-		}
 	}
 }
 
@@ -238,6 +227,7 @@ func (k *Consumer) work(m *membership) {
 		m.End(m.lease.Status.Err)
 	}
 	if err := m.Err(); err != nil {
+		m.checker.Upset(never)
 		m.lease.Abandon()
 		if k.current = nil; errors.Is(err, clientcore.ErrNoLease) {
 			k.join(k.life)
@@ -277,9 +267,6 @@ func (k *Consumer) finish(m *membership, t *task, b *clientcore.Batch) {
 	}
 	m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, t.succeeded, true)
 	if t.succeeded < len(b.Entries) && k.client.cluster.Map().ClusterVersion() >= api.ClusterVersion4 {
-		if len(k.client.cut) > 0 {
-			k.client.upsetConsumers()
-		}
 		m.checker.Failed(b.Kind, record.ShardID(b.Shard), b.Entries[t.succeeded], k.RetryAfter)
 	}
 	if b.Kind == api.Run_GAP {

@@ -166,8 +166,12 @@ func (p *Progress) apply(c *Change) *Progress {
 // dateFailures sets FailedAt in the backlogs of a change that is about to be applied to p.
 func (p *Progress) dateFailures(c *Change, now time.Duration) {
 	for i, b := range c.Backlogs {
-		if c.Backlogs[i].FailedAt = now; p != nil && p.Backlogs[b.Stream].Failures == b.Failures {
-			c.Backlogs[i].FailedAt = p.Backlogs[b.Stream].FailedAt
+		c.Backlogs[i].FailedAt = now
+		if p == nil {
+			continue
+		}
+		if old := p.Backlogs[b.Stream]; old.From == b.From && old.Failures == b.Failures {
+			c.Backlogs[i].FailedAt = old.FailedAt
 		}
 	}
 }

@@ -89,10 +89,7 @@ func New(w World) *Checker {
 	c.watches = &watches{l, c.reads}
 	c.history = &history{l, map[uint64][]*storedRun{}, map[uint64][]spell{}}
 	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards), tenures: make([]tenure, w.Shards)}
-	c.consumption = &consumption{
-		leases: c.leases, expiry: c.expiry, generations: map[generationName]*generation{}, current: map[groupShard]*generation{},
-		epochBegan: map[record.ShardID]time.Duration{},
-	}
+	c.consumption = &consumption{c.leases, map[generationName]*generation{}, map[groupShard]*generation{}}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
 		c.leases.committed(e)
@@ -129,11 +126,7 @@ func (c *Checker) Synced(machine int, run record.Run) {
 // Opened notes that some node's map has an epoch that begins at start. A map's
 // epochs must be passed in order.
 func (c *Checker) Opened(shard record.ShardID, epoch record.Epoch, start record.Offset) {
-	known := len(c.ledger.shards[shard].epochs)
 	c.sealed.opened(shard, epoch, start)
-	if len(c.ledger.shards[shard].epochs) > known {
-		c.consumption.changedEpoch(shard)
-	}
 }
 
 // Applied notes that some node treats a shard's records below next as committed.

@@ -37,10 +37,7 @@ type expiry struct {
 
 // Disturbed notes that faults may hold up expiry until the given time. Every
 // lease may live for a full TTL after that.
-func (c *Checker) Disturbed(until time.Duration) {
-	c.expiry.calm = max(c.expiry.calm, until)
-	c.consumption.excuseFailures(func(*failure) bool { return true })
-}
+func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
 
 // MemberStopped notes that a member is down after a clean stop. That delays no mark, but the writers
 // can't tell that it hasn't started again beyond a cut, so they hold the leases that state no linger,

@@ -25,11 +25,6 @@ type consumption struct {
 	generations map[generationName]*generation
 	// current is the generation that each shard's progress is of.
 	current map[groupShard]*generation
-	expiry  *expiry
-	// epochBegan is when each shard's last did.
-	epochBegan map[record.ShardID]time.Duration
-	// recentFailures has those that a fault could still excuse.
-	recentFailures []*failure
 }
 
 type generationName struct {
@@ -149,6 +144,7 @@ func (c *consumption) progressed(at *entry, g *generation, change *groups.Change
 	for _, stream := range change.CaughtUp {
 		delete(s.backlogs, stream)
 	}
+	g.savedFailures(s)
 	c.parked(at, g, change)
 	s.open = slices.DeleteFunc(s.open, func(e *entry) bool {
 		if b := s.backlogs[string(e.Record.Name())]; e.Offset >= change.Marks.Next || b.From <= e.Offset && e.Offset < b.End {

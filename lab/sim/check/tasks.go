@@ -17,26 +17,29 @@ import (
 const (
 	// unblamedDeaths is how many members die with a stream's events before a death counts as a failure.
 	unblamedDeaths = 4
-	// failureSavedWithin is how long after a failure a fault may still undo it.
-	failureSavedWithin = time.Second
+	// longestOutage is how long a shard may be down, and still count a failure.
+	longestOutage = 6 * time.Second
 )
 
 // tries is the part of an event's fate that G6 needs.
 type tries struct {
-	// sentAt is when a node first sent it since it last failed, or 0.
-	sentAt time.Duration
-	// shown is the count of failures with which it was last taken.
-	shown uint32
-	last  *failure
+	// takenAt is when it was last taken, and shown the count of failures that it then had.
+	takenAt time.Duration
+	shown   uint32
+	// last is its failure since then, or nil.
+	last *failure
 }
 
-// A failure is one that the next attempt must count, unless it is excused.
 type failure struct {
-	by          *Member
-	shard       record.ShardID
-	at, delay   time.Duration
-	mayBeLost   bool
-	earlierOnes uint32
+	by        *Member
+	at, delay time.Duration
+	committed bool
+}
+
+// mustCount reports whether the next attempt has no excuse for leaving out the last failure.
+func (t *tries) mustCount(now time.Duration) bool {
+	f := t.last
+	return f != nil && (f.committed || f.by.lease.ended == nil && f.by.upsetUntil < t.takenAt && now-f.at < longestOutage)
 }
 
 // blames returns how many deaths of members may have counted as failures of a stream's events.
@@ -56,37 +59,25 @@ func (c *consumption) sentRun(seat *api.Subscribe, r *api.Response) {
 	if g == nil || r.Run == nil || r.Run.Kind != api.Run_EVENTS && r.Run.Kind != api.Run_PARKED {
 		return
 	}
-	i := slices.IndexFunc(g.members, func(m *Member) bool { return m.incarnation == seat.Group.Incarnation })
-	for _, e := range r.Entries {
-		if i >= 0 {
+	if i := slices.IndexFunc(g.members, func(m *Member) bool { return m.incarnation == seat.Group.Incarnation }); i >= 0 {
+		for _, e := range r.Entries {
 			g.members[i].wasSent[e.Name] = true
-		}
-		if f := g.fate(c.at(record.ShardID(r.Run.Shard), record.Offset(e.Offset))); f.sentAt == 0 {
-			f.sentAt = c.Now()
 		}
 	}
 }
 
-// excuseFailures excuses those of the last moment that match, and forgets the older ones, which stand.
-func (c *consumption) excuseFailures(match func(*failure) bool) {
-	c.recentFailures = slices.DeleteFunc(c.recentFailures, func(f *failure) bool {
-		isRecent := c.Now()-f.at <= failureSavedWithin
-		f.mayBeLost = f.mayBeLost || isRecent && match(f)
-		return f.mayBeLost || !isRecent
-	})
+// savedFailures notes those that a shard's committed progress counts.
+func (g *generation) savedFailures(s *consumedShard) {
+	for _, e := range s.open {
+		b := s.backlogs[string(e.Record.Name())]
+		if f := g.fates[e]; f != nil && f.last != nil && b.From == e.Offset && b.Failures > f.shown {
+			f.last.committed = true
+		}
+	}
 }
 
-// changedEpoch notes that a shard has a new epoch, whose writer may not hear of failures in the last.
-func (c *consumption) changedEpoch(shard record.ShardID) {
-	c.epochBegan[shard] = c.Now()
-	c.excuseFailures(func(f *failure) bool { return f.shard == shard })
-}
-
-// Upset notes that the member is ending, is being resumed, or can't run or reach a node, until the given time.
-func (m *Member) Upset(until time.Duration) {
-	m.upsetUntil = max(m.upsetUntil, until)
-	m.excuseFailures(func(f *failure) bool { return f.by == m })
-}
+// Upset notes that the member is ending, or is being resumed, until the given time.
+func (m *Member) Upset(until time.Duration) { m.upsetUntil = max(m.upsetUntil, until) }
 
 // Drained notes that the member has been told to drain.
 func (m *Member) Drained() { m.draining = true }
@@ -107,16 +98,16 @@ func (m *Member) Began(kind api.Run_Kind, shard record.ShardID, first *api.Entry
 	if blames := m.group.blames(first.Name); failures > f.failures+blames {
 		m.failf("G6", "%v was given %v with %d failures, and it has had %d, and %d deaths that may count", m.lease, e, failures, f.failures, blames)
 	}
-	if last := f.last; last != nil && !last.mayBeLost {
+	if last := f.last; f.mustCount(m.Now()) {
 		const drift = 1000
-		if failures <= last.earlierOnes {
+		if failures <= f.shown {
 			m.failf("G6", "%v was given %v with %d failures, which leaves out that at %v", m.lease, e, failures, last.at)
 		}
 		if waited := m.Now() - last.at; waited < last.delay-last.delay/drift {
 			m.failf("G6", "%v was given %v after %v, and its handler had asked for %v", m.lease, e, waited, last.delay)
 		}
 	}
-	f.shown, f.last = failures, nil
+	f.tries = tries{takenAt: m.Now(), shown: failures}
 }
 
 // Failed notes the delay that the handler asks for with an event's failure, after Finished.
@@ -124,10 +115,5 @@ func (m *Member) Failed(kind api.Run_Kind, shard record.ShardID, failed *api.Ent
 	if m.waived || kind != api.Run_EVENTS {
 		return
 	}
-	f := m.group.fate(m.at(shard, record.Offset(failed.Offset)))
-	disturbed := max(m.expiry.calm, m.upsetUntil, m.epochBegan[shard]) >= f.sentAt || m.lease.ended != nil
-	f.last = &failure{by: m, shard: shard, at: m.Now(), delay: delay, earlierOnes: f.shown, mayBeLost: disturbed}
-	f.sentAt = 0
-	m.excuseFailures(func(*failure) bool { return false })
-	m.recentFailures = append(m.recentFailures, f.last)
+	m.group.fate(m.at(shard, record.Offset(failed.Offset))).last = &failure{by: m, at: m.Now(), delay: delay}
 }

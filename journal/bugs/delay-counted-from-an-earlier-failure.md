@@ -1,0 +1,9 @@
+# A change of epoch cut a retry's delay short
+
+**Found by** the simulator's check G6, before any release had delays, once it no longer excused a change of epoch.
+
+**Cause.** Each replica notes when a stream's count of failures last changed, and a new writer counts the pause from then. If one event had failed once, and the next had too by the following save, the count was the same. The second then kept the time of the first.
+
+**Fix.** The time is kept only for the same event.
+
+**Test.** `TestAFailureKeepsItsTimeOnlyWhileItIsOfTheSameEvent` failed before the fix, as did four of the first 800 seeds.
