@@ -17,3 +17,17 @@ A model that had written none of them read each change to an existing test or ch
 ## A test that failed once on starved cores
 
 The failure of `TestAMemberIsChargedForAnEventThatIsLargerThanItsBuffers` was not kept, and 24 runs under `tideline-stall` passed. But it failed three times of three when the writer of the stream `app/s` was frozen for 1.5 s. The test fills a token's room with watches of that stream, and a stalled writer ends them, so the large event rightly fits. It now sets its case up again if those watches were ended and the event got through, and fails as before otherwise.
+
+## Tests that changed with the speed work
+
+The same model read these as they were merged. Of the storage tests it read only `catalog`, `compact`, `crash` and part of `damage`, and it did not compare the forwarder's tests with the relay's.
+
+| what changed | verdict |
+| --- | --- |
+| G1's check of parking allowed for any member's death in the group | Too loose: a few kills excused every parking. Only members that were sent the stream count now. |
+| `TestAVoterKeepsItsVoteThroughAShortPause` pauses for 0.5 s, and not 1 s | Weaker, as promise 134 demands: a vote now moves within a second. `TestVotersThatGiveWayStandIfNobodyElseCanWin` follows it. |
+| `TestAStandInDoesNotWaitForALimpingSource` waits for the verdict, and not for 3 s | Staging only. |
+| `TestTheRateFollowsLateness` is gone | So is the watches' own pace, for which the budget of bulk flows stands. |
+| `TestOnlyPlainAppendsAreDecodedInPlace` lost its forwarded case | Those are decoded in place now, and another test checks that the address is copied. |
+| The storage tests find a batch by scanning, and count renames and overwrites | As strict. A file's length no longer says where its last batch ends. |
+| A catastrophe's "whole" allows `member_change` at a draining node | Changed by the review itself, so not checked independently. That problem is new, and true of a drain that the scenario never finishes. It failed 3 of 2,000 seeds. |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -57,7 +58,12 @@ func (s *story) catastrophe() {
 			if !n.Running() {
 				return fmt.Errorf("%v is down", n)
 			}
-			if status := n.Status(); !status.Ready || status.RepairShards > 0 || len(status.Problems) > 0 {
+			// A node that has restarted around its drain rightly says that the operator has yet to remove it.
+			self, _ := s.Map().Member(n.ID())
+			unexpected := func(p *api.Problem) bool {
+				return p.Kind != api.ProblemMemberChange.Name || self.State != shardmap.Draining
+			}
+			if status := n.Status(); !status.Ready || status.RepairShards > 0 || slices.ContainsFunc(status.Findings, unexpected) {
 				return fmt.Errorf("%v has %d to repair, and says %q", n, status.RepairShards, status.Problems)
 			}
 		}
