@@ -72,6 +72,13 @@ func (st *memberStream) bringsUncountedFailure() bool {
 	return f != nil && len(st.queue) > 0 && st.queue[0].Offset == f.offset && st.run.first.Kind == f.kind && st.run.failures() <= f.before
 }
 
+// replaceFailure follows a batch. A parked event that is retried in between must not erase a failure that the writer may lack.
+func (st *memberStream) replaceFailure(batch api.Run_Kind, with *failure) {
+	if batch == api.Run_EVENTS || st.failure == nil || st.failure.kind != api.Run_EVENTS {
+		st.failure = with
+	}
+}
+
 func (st *memberStream) reportFailure() {
 	r, f := st.run, st.failure
 	if f.kind != api.Run_EVENTS { // A parked event's count begins anew, so it can't show whether this one has been counted.
@@ -115,7 +122,8 @@ func (m *Member) Take(most int) *Batch {
 		b.Entries = st.dequeue(min(most, len(st.queue)))
 		b.charge = charge{cost: costOf(b.Entries), window: r.seat}
 		b.Failures = r.failures()
-		st.busy, st.failure = true, nil
+		st.busy = true
+		st.replaceFailure(b.Kind, nil)
 		m.inHand.add(b)
 		m.begun++
 		if !m.config.Relays {
@@ -142,7 +150,7 @@ func (m *Member) Done(b *Batch, n int, why error) {
 	st.noteHandled(b.Kind, b.Entries[:n])
 	failed := why != nil && len(rest) > 0
 	if failed {
-		st.failure = failureOf(b, n, why)
+		st.replaceFailure(b.Kind, failureOf(b, n, why))
 	}
 	if r != nil && st.run == r {
 		switch {
