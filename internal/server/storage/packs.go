@@ -336,7 +336,9 @@ func (p *packs) storeNew(fresh newPack, written uint64, pace *throttle) error {
 		return err
 	}
 	temp := fmt.Sprintf("%016x%s%s", rand.Uint64(), packSuffix, tempSuffix)
-	size, err := p.dir.writePaced(temp, pace, fresh.write)
+	w := p.dir.writePaced
+	if directPacks { w = p.dir.writeDirect }
+	size, err := w(temp, pace, fresh.write)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (l *recordLog) padded(h *head, batch logfile.Batch) []byte {
 	case end <= h.length:
 		// The kernel would first read a block that is written only in part, unless it was still in the page cache.
 		end = min(wholeBlocks(end), h.length)
-	case h == &l.live && size <= largestAheadBatch && !l.space.isTight():
+	case h == &l.live && size <= largestAheadBatch && !noAhead && !l.space.isTight():
 		ahead := min(max(batchesAhead*size, leastAheadBytes), h.fileBytes/16)
 		end = max(end, min(wholeBlocks(end+ahead), h.fileBytes))
 	}
