@@ -1,6 +1,9 @@
 package server
 
-import "time"
+import (
+"os"
+"time"
+)
 
 // From suspicion to a new epoch, a failover passes through about ten turns on several nodes, one after
 // another. So for a moment after news of a member's health, turns are neither paced nor long.
@@ -25,5 +28,5 @@ func (h *hurry) follow(news, at time.Duration) bool {
 		h.began = at
 	}
 	h.news = news
-	return at-h.began < hurryFor
+	return at-h.began < hurryFor && os.Getenv("K_HURRY") != "0"
 }

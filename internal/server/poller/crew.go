@@ -139,6 +139,9 @@ func (c *crew) wantsLinkThread(available float64) bool {
 }
 
 func (p *Poller) employ(before, after int64) {
+	if kFix > 0 && after > 0 {
+after = int64(kFix)
+}
 	if before != after && p.crew.working.CompareAndSwap(before, after) {
 		p.protocol.bell.ring()
 		for _, t := range p.sockets[:max(before, after)] {
@@ -154,7 +157,7 @@ func (c *crew) next(working int, elapsed time.Duration) int {
 	c.links.endWindow(elapsed)
 	c.turns.endWindow(elapsed)
 	c.helped.Store(working > 0 && c.sockets.load+c.help.load >= helpShare)
-	needed := min(max(int(math.Ceil(c.sockets.load/socketShare)), min(working, 1)), c.most)
+	needed := min(max(int(math.Ceil(c.sockets.load/kShare)), min(working, 1)), c.most)
 	if c.sockets.load+c.help.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0
 	}

@@ -19,7 +19,7 @@ func (t *thread) help(until time.Duration) {
 	}
 	now := p.now()
 	until = min(until, now+protocolSlice) // A longer gap is for larger batches.
-	for workedAt := now; now < until && now-workedAt < pollFor; {
+	for workedAt := now; now < until && now-workedAt < kPoll; {
 		t.slice.begin(until - now)
 		wrote := t.helpWriting()
 		read := t.helpReading()

@@ -107,7 +107,7 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 
 // stretchFor returns how many times as far apart rounds are, given the share of the time spent waiting for a CPU.
 func stretchFor(starved float64) float64 {
-	return 1 + (mostStretch-1)*min(max(starved-starvedFrom, 0)/(starvedFully-starvedFrom), 1)
+	return 1 + (mostStretch-1)*min(max(starved-kFrom, 0)/(starvedFully-starvedFrom), 1)
 }
 
 // turnGap returns the time between the protocol thread's rounds.
@@ -132,7 +132,7 @@ func (p *Poller) SetHurried(hurried bool) { p.pace.hurried.Store(hurried) }
 func gapFor(frames, clients float64, crowded, helped bool) time.Duration {
 	switch {
 	case crowded && helped:
-		return crowdGapFor(roundClients / clients)
+		return crowdGapFor(roundClients / clients) * kGap / longGap
 	case crowded:
 		return crowdGapFor(roundFrames / max(frames, 1))
 	case frames <= lightFrames:
