@@ -7,3 +7,5 @@
 **Fix.** The time is kept only for the same event.
 
 **Test.** `TestAFailureKeepsItsTimeOnlyWhileItIsOfTheSameEvent` failed before the fix, as did four of the first 800 seeds.
+
+**A second way.** A member remembers one failure for each stream, to report it again if a change of epoch has lost it. A parked event of that stream that was retried in between erased it, so the failure went uncounted. It is now kept. One seed of 300 showed this under G6, and it has no story of its own.
