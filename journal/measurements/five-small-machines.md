@@ -21,3 +21,30 @@ These machines were slower than the earlier sets, on which 0.4.0's forerunners h
 - A node used 1.5 cores, and the tunnel another. The protocol thread ran for 68% of the time. For most of the rest it was ready without a CPU, beside a fifth of the machine idle, or the host had paused it. Rounds took 20 to 100 ms, twelve times a second.
 - Of that thread's time, 39% went to peers' messages, mostly applying commits, 18% to the flush, 16% to clients' requests and 16% to the links with their TLS. The exchange's own bookkeeping took 7%.
 - Appends waited for seconds while only one node rationed them, for part of the run.
+
+## The second try, at db4f6bf0
+
+**Still no, and no gain over 0.4.0 shows.** That commit also had the new pacing, recycled log files, the bulk budget, an exchange without its map, and relayed clients that stay with a late relay. It ran on another set of machines, and one node's host withheld 13 to 15% of its CPU throughout. These are single calm runs, in this order, and none was checked. The figure is again one client machine's p99 in each 3 s, from 20 s after the start.
+
+| nodes | clients | load | p99 |
+| --- | --- | --- | --- |
+| new | new | 100% | 6 to 12 s. It was the machines' first run, so all memory was fresh. |
+| new | new, relayed | 100% | 14 to 24 s, with three quarters acknowledged |
+| 0.4.0 | 0.4.0 | 100% | 0.6 to 1.6 s |
+| new | new | 70% | 260 to 470 ms |
+| new | new, relayed | 70% | 8 to 9 s |
+| new | new | 100% | 0.4 to 1.7 s. From here on, memory was touched before each run. |
+| 0.4.0 | 0.4.0 | 100% | 1.6 to 2.5 s |
+| new | new | 100% | 5.2 to 7.8 s |
+| 0.4.0 | new | 100% | 16 to 19 s |
+| new | 0.4.0 | 100% | 5.5 to 11 s |
+| new | new | 50% | 130 to 420 ms |
+| 0.4.0 | 0.4.0 | 50% | 130 to 510 ms |
+
+At the full load the slowest node rations for the whole run, while every machine is 17 to 37% idle. Its capacity is about its load, so whatever backlog the start leaves stays, and equal builds differ fivefold. The other nodes called it short of CPU, and had no room to relieve it. Two of the three runs of the new build were worse than both of 0.4.0's, so a loss can't be ruled out.
+
+**What follows.**
+
+- Fewer packets were not enough. The protocol thread must do less or be divided, and load must leave a slow machine even when the others are busy.
+- Relayed clients collapse at a load that direct ones carry. The cause is [only partly found](../relay.md). 0.4.0's forwarder was not run beside them, since the bench has `--balancer` only for its own cluster.
+- The run of five minutes with a silent node was not made, since the calm load already fails.
