@@ -12,9 +12,8 @@ import (
 	"github.com/harborline/tideline/operator"
 )
 
-// The caller has a tunnel to one node, and a cluster of its own at the addresses that the nodes advertise.
-func TestAnUpgradeFinishesThroughATunnelBesideAnotherCluster(t *testing.T) {
-	far := ownCluster(t, time.Hour)
+// throughATunnel is for a caller that has a tunnel to one node, and a cluster of its own at the addresses that the nodes advertise.
+func throughATunnel(far cluster) client.Config {
 	const tunnel = "tunnel:1"
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		to := far.addrs[0]
@@ -23,7 +22,11 @@ func TestAnUpgradeFinishesThroughATunnelBesideAnotherCluster(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", to)
 	}
-	ctx, c := connect(t, client.Config{Addrs: []string{tunnel}, Dial: dial})
+	return client.Config{Addrs: []string{tunnel}, Dial: dial}
+}
+
+func TestAnUpgradeFinishesThroughATunnelBesideAnotherCluster(t *testing.T) {
+	ctx, c := connect(t, throughATunnel(ownCluster(t, time.Hour)))
 	if version, err := operator.New(c).FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
 		t.Errorf("got version %d and %v", version, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -146,7 +147,33 @@ func (c crowdedConn) Send(r *api.Request) {
 	c.answers <- &api.Response{Id: r.Id, Code: api.Code_BUSY}
 }
 
+// watchBehindACrowd begins a watch that stays in line until it times out, after 11 s.
+func watchBehindACrowd(t *testing.T, reach node.Reach, waiting bool) api.Tideline_WatchClient {
+	g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
+		return crowdedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}
+	}, func() node.Reach { return reach })
+	t.Cleanup(func() { g.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), 11*time.Second)
+	t.Cleanup(cancel)
+	stream, err := serveInMemory(t, g).Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}, Waiting: waiting})
+	check(t, err)
+	return stream
+}
+
 func TestANewWatchBehindItsTokensCrowdIsNotSilent(t *testing.T) {
+	if knownbug.Expect(t, "new-watch-silent-behind-a-crowd", `the watch was silent for over 5 s`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		stream := watchBehindACrowd(t, node.Reach{}, false)
+		began := time.Now()
+		if stream.Recv(); time.Since(began) > 5*time.Second { // A refusal would do too.
+			t.Error("the watch was silent for over 5 s")
+		}
+	})
+}
+
+func TestAWatchInLineGetsWaitingOnlyIfItAsks(t *testing.T) {
 	for name, c := range map[string]struct {
 		waiting bool
 		reach   node.Reach
@@ -158,14 +185,7 @@ func TestANewWatchBehindItsTokensCrowdIsNotSilent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
-					return crowdedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}
-				}, func() node.Reach { return c.reach })
-				defer g.Close()
-				ctx, cancel := context.WithTimeout(t.Context(), 11*time.Second)
-				defer cancel()
-				stream, err := serveInMemory(t, g).Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}, Waiting: c.waiting})
-				check(t, err)
+				stream := watchBehindACrowd(t, c.reach, c.waiting)
 				pulses := 0
 				for e, err := stream.Recv(); err == nil; e, err = stream.Recv() {
 					if pulses++; e.Type != api.Event_WAITING || e.Cursor != "" {
