@@ -223,6 +223,7 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** `restore --from-archive` gives each shard's events up to its last upload, or refuses, and changes none of the old cluster's objects.
 - **New:** The same. Each shard then ends in a loss, unless `archive finish` had returned and writes had not resumed, in which case it has every acknowledged write that the cluster had.
 - **Why:** stronger: [no reader passes over writes that were never uploaded](bugs/half-uploaded-archive-restores-with-success.md).
+- **Later:** its note on [disks from before the finish](bugs/old-disks-write-behind-a-finished-archive.md) called them an open bug, and now calls them an exception. That is weaker, and had not been asked for. [A review agreed](reviews/of-what-no-system-can-do.md#a-later-verdict) that no restore can tell.
 
 ## 78: which streams move
 
@@ -254,3 +255,9 @@ These lines stand as they were, so the runs count as breaches. Only the pages ha
 - **Old:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards.
 - **New:** A gRPC or HTTP watch has a PROGRESS about every 2 s; over 5 s of silence means that the node hears from none of its shards. One that sets `waiting` gets WAITING as often, for up to a minute, while it is in line for its first event.
 - **Why:** a new watch behind a crowd was [silent all the same](bugs/new-watch-silent-behind-a-crowd.md), which breaks this promise, and is still listed for callers that don't ask. The old sentence is unchanged.
+
+## 149: what passes rationed appends
+
+- **Old:** Under overload, renewals, reads and watches pass rationed appends, and tenants take turns.
+- **New:** Under overload, renewals, small reads and current watches pass rationed appends, and tenants take turns. Other reads and watches give way to appends, and never stop.
+- **Why:** weaker for readers, as had been asked: twelve of them cut appends to a fifth, so [bulk flows now give way first](one-budget.md).

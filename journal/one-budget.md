@@ -51,6 +51,12 @@ So **a p99 within twice calm is missed on real links**. Most of the stories meet
 
 **The herd is no faster.** The aim was 2 s inside the horizon and 6 s beyond. On 32 threads, with up to seven of them withheld by the host, `herd.json` shortened took 8.1 and 8.5 s inside against 9.5 and 7.5 s before, and 14.4 s beyond against 15.4 s. Appends' p99 meanwhile was no better, and beyond the horizon it was 170 to 520 ms against 85 to 270. Other changes went in between those commits, and the cause was not traced. The machine was full, so a higher rate would come out of the appends. What would help is fewer cycles for each delivery, in the nodes and the clients.
 
+## A repair that crawled
+
+In [one run](quick-repair.md#figures) the round trip between zones rose from 0 to 20 ms, for good. A repair began 11 s later, copied 290 MiB in 4 s, and then got 1 to 3 MiB/s for 24 s. Begun after 35 s, another did not. **This is not fixed, and has no test.**
+
+We took it that the budget mistook the rise for a queue. But the detector takes a lasting delay for distance after 3 to 6 s, and that repair was quick at first. In the simulator, readers that began with such a rise got almost nothing for 2 s, and those that began 11 s later lost nothing. That trial's delayed messages may pass the links' queues, and it had no repair. The other suspect is a real queue in the run's switch, with two alarms at one rate, which make the budget cautious for 15 s or more.
+
 ## Watches that wait
 
 A gRPC or HTTP watch can ask for the event `WAITING` until its first. It must ask, because callers take a first event to mean that the start is fixed. An error in its place [had been tried](bugs/new-watch-silent-behind-a-crowd.md), and cost more CPU than it freed.

@@ -58,5 +58,5 @@ Three nodes in three zones, on seven cores, behind a switch in user space, with 
 | 20 ms there and back, steady | 10 s | 52 | 46 |
 | 10 ms, and 0 to 10 of jitter each way | 10 s | 55 | 51 |
 
-Both ran 35 s after the delay had begun. With only 11 s, 700 MiB took 8 s with jitter, but **36 s on the steady way**: the budget took the rise from 0 to 20 ms for a queue, and gave 1 to 3 MiB/s for 24 s.
+Both ran 35 s after the delay had begun. With only 11 s, 700 MiB took 8 s with jitter, but **36 s on the steady way**: [the budget gave 1 to 3 MiB/s for 24 s](one-budget.md#a-repair-that-crawled).
 On two cores that the nodes, the switch and the client filled, the review's 107 MiB took 17 s with jitter. It had seen 6 MiB in 40 s.

@@ -34,7 +34,7 @@ So all work now goes by one twin, and the client leaves it when the routes that 
 | relayed, after | 100 | 0 | 4.2 s |
 | direct | | | 0.4 s |
 
-Those are single runs of 10 s that began with a backlog, and two more at 30,000 a second went the other way (3.2 s before, and 8.8 with only part of the fix). So the churn is less, but **relayed clients still give out sooner than direct ones where CPU is the limit.** The hop costs a fifth more of it.
+Those are single runs of 10 s that began with a backlog, and two more at 30,000 a second went the other way (3.2 s before, and 8.8 with only part of the fix). So the churn is less, but **relayed clients still give out sooner than direct ones where CPU is the limit.** The hop costs a fifth more of it, which doesn't explain the gap: with that fix, [five small machines](measurements/five-small-machines.md#the-second-try-at-db4f6bf0) at 70% of the load had a p99 of 8 to 9 s relayed, and under 0.5 s direct. No test shows this.
 
 ## Figures
 

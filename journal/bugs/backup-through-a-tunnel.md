@@ -6,4 +6,4 @@
 
 **Fix.** The node's backup is used only if its header comes within 3 s and names the session's cluster. Otherwise the session makes it. Always using the session would be simpler, but it takes a round trip for each shard in each of 32 rounds: about four minutes at 30 ms, by arithmetic.
 
-**Later.** With [reading ahead](../backups-that-keep-up.md) the session always makes it. The second connection is gone, and its test with it.
+**Later.** With [reading ahead](../backups-that-keep-up.md) the session always makes it. The second connection is gone, and its test with it. `TestABackupThroughATunnelIsOfItsOwnCluster`, in `client`, has the case.

@@ -22,4 +22,6 @@ The refusals and repeats take the CPU that the watches need, and such a node can
 
 **What is left.** A caller that doesn't ask hears nothing. And the gateway's session is still overtaken by its token's others, so its subscription may lose its place after 6 to 8 s.
 
-**Tests.** `TestANewWatchBehindItsTokensCrowdIsNotSilent` now asks for the pulse, and passes. `TestASessionWithManySubscriptionsIsNotOvertakenForLong` is expected to fail.
+**Another silence, not traced.** In an independent test at 73d333f0, one gRPC watch of a service, of 3,158, was silent for over 5 s in a calm and idle cluster. That breaks promise 32 too, and is not this cause: the watch had had a pulse every 1.9 s until then. It came 11 s after a storm of faults, and its shard had not moved. A second try with 400 HTTP watches had gaps of 3.3 s, and none of 5. No test shows it.
+
+**Tests.** `TestAWatchInLineGetsWaitingOnlyIfItAsks` has the pulse. `TestANewWatchBehindItsTokensCrowdIsNotSilent`, which doesn't ask, and `TestASessionWithManySubscriptionsIsNotOvertakenForLong` are expected to fail.

@@ -8,4 +8,4 @@
 
 **What is left.** The call still reaches the writer behind the part of the flood that has left, at most 384 KiB of renewals or 6 MiB of writes. A direct client's waits behind a flood in the writer's queue in the same way.
 
-**Test.** `TestAnotherTenantsFloodCostsACallNoRoundTrip` failed before. It counts messages, and no time.
+**Test.** `TestAnotherTenantsFloodCostsACallNoRoundTrip` failed before. It counts messages, and no time. It covers renewals and writes, but not reads, or the CPU that a flood takes.

@@ -22,4 +22,6 @@ Since [heartbeats go at least every 100 ms](late-timers-pass-with-a-long-suspici
 
 A whole sweep then failed in the first and the last of these, and in no other. That last cell also fails for its time short of a zone, which flatters the control. On some seeds, at both commits, the control never replaces the frozen follower, probably because it judges that it has no room. The map then still has three zones, and that is what is counted.
 
+Since a dead follower is dropped after 650 ms, [four frozen cells and a throttled one are worse](../second-failure.md#the-sweep), with longest waits of up to 2.1 s where they had 1.0. The control drops it too, so those cells pass, and the sweep can't show this loss. It is not traced, and no whole sweep is on record since.
+
 **Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.

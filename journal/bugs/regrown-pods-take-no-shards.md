@@ -9,6 +9,8 @@
 - A draining node reports itself if this boot has never been in service, or after an hour. At once would fail the status in the middle of every retirement. It stays ready, or a StatefulSet would update no other pod.
 - The members report a removed node for a minute after it has started, and for six after a second start, which outlasts Kubernetes's back-off. A new member at its address ends that.
 
+**A report that comes too soon.** A node that is drained after a restart, but before it has caught up with the map, was never in service in that boot. It reports its drain at once, and until that is finished or called off. In the simulator a drain 0.1 s after a start does that, and one after 1 s doesn't. The text is true and nothing else follows from it, so it was left.
+
 **Not chosen.** `whenScaled: Delete` in the manifest also destroys the disks of pods that were never drained. A drain that ended by itself at a restart would undo the operator's order after a mere crash. A flag by which a removed node joins again on its disk would bring back records that the cluster may have given up, so that still takes an empty directory.
 
 **Tests.** `TestADrainIsCalledOff`, `TestADrainedNodeThatRestartsIsReportedUntilItIsUndrained`, `TestARemovedNodeThatKeepsStartingIsReportedUntilItHasAnEmptyDisk` and, on real processes, `TestADrainedNodeThatReturnsIsReportedAndUndrained`. Random seeds call off drains too.

@@ -1,6 +1,6 @@
 # gRPC or HTTP watchers that stop reading can hold up their token's other watches for seconds
 
-**Open.** Rank 362: gRPC or HTTP watchers that stop reading, and together fill their token's memory for deliveries, hold up its other watches for seconds, if those have events of about the same size. Raise `--max-token-memory`, or give them a token of their own.
+**Open.** Rank 362: gRPC or HTTP watchers that stop reading, and together fill their token's memory for deliveries, hold up its other watches for seconds, unless those have events of at most an eighth of the size. Raise `--max-token-memory`, or give them a token of their own.
 
 **How it showed.** An independent tester of the clients found it. With `--max-token-memory 64MiB`, 40 HTTP watchers of a stream of 1 MB events stopped reading. A prompt watcher of another stream, whose events had 50 KB, then waited up to 5.9 s, and a read 3.1 s, in 3 of 3 runs. With the default limit, which 40 don't reach, the longest wait was 0.26 s. Nothing is lost.
 
