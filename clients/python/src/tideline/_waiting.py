@@ -58,7 +58,7 @@ class Watchdog:
 class StartingLine:
     """Lets only so many watches at a time wait for their first answer, each for a moment, since a shard may be down.
 
-    Thousands of calls at once keep both ends from their pulse. The client would then leave the node, and begin all again.
+    Thousands of calls at once keep both ends from their pulse. The client would then leave the node, and start over.
     """
 
     AT_ONCE, LONGEST_TURN = 64, 1.0
