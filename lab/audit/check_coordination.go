@@ -48,6 +48,9 @@ func (c *checker) checkAttempts() {
 	failures, last := map[position]uint64{}, map[position]*op{}
 	retries, counted := 0, 0
 	for o := range c.each(kindDelivery) {
+		if o.TellsNoAttempt {
+			continue
+		}
 		e := o.Entries[0]
 		at := position{e.Shard, e.Offset}
 		if o.Attempt < 1 || o.Attempt > 1+failures[at] {

@@ -120,6 +120,7 @@ func (rs *readers) beMember(d *driver) bool {
 			return r.Error == ""
 		}
 		o := op{Kind: kindDelivery, Client: d.name, Entries: []entry{r.Events[0].entry()}, Attempt: r.Number, Sent: rs.now()}
+		o.TellsNoAttempt = rs.upgrades && r.Number == 0
 		rs.active.Go(func() { rs.handle(d, o, r.ID) })
 	}
 }

@@ -71,6 +71,8 @@ type op struct {
 	Client, Promise string `json:",omitempty"`
 	// Fence is the token of a lock's holder.
 	Fence uint64 `json:",omitempty"`
+	// TellsNoAttempt is set for a member of release 0.4.0, which has none.
+	TellsNoAttempt bool `json:",omitempty"`
 	// Attempt is what a group's member was told, and RetryAfter the delay that it asked for when it failed.
 	Attempt    uint64        `json:",omitempty"`
 	RetryAfter time.Duration `json:",omitempty"`
