@@ -24,4 +24,4 @@ The second passed the other stories of busy and slow nodes, and is where to go o
 
 At f918ee69, `TestOnlyTheSlowestOfTwoSlowNodesIsRelieved` fails with `-seed 1` and `-seed 2`. In the second, both slow nodes passed for well after 4 s, and the slowest had its shards back when the story ended.
 
-**Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow.
+**Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow. It plays five clusters, since after the work on speed those of seeds 0 and 1 settled, and the other three still ended 7 or 8 epochs.

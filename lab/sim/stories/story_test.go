@@ -37,7 +37,7 @@ type story struct {
 func begin(t *testing.T, config sim.Config) *story {
 	t.Helper()
 	t.Parallel()
-	config.Seed = *seed
+	config.Seed += *seed
 	return newStory(t, config)
 }
 
