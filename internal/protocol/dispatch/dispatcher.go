@@ -62,6 +62,8 @@ type dispatcher struct {
 
 	// admitted is the committed Roster, and settled is as in groups.Marks.
 	admitted, settled uint64
+	// earlyFailures has, by stream, recapped failures of events that the feed has yet to bring.
+	earlyFailures map[string]*api.RunAck
 	// lent has the streams with loans, and some whose loans have ended.
 	lent []*stream
 	departures

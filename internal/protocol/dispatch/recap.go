@@ -52,11 +52,14 @@ const maxRecapped = 4 * api.GroupWindow
 // sweepRecaps drops those that the feed has passed. Their streams have them by now.
 func (d *dispatcher) sweepRecaps() {
 	maps.DeleteFunc(d.recapped, func(_ string, next record.Offset) bool { return next <= d.scanned })
+	for _, name := range slices.Sorted(maps.Keys(d.earlyFailures)) {
+		d.takeEarlyFailure(name)
+	}
 }
 
 // holdsRecaps reports whether any is only in memory so far. The next writer would then have to ask for it again, by a barrier.
 func (d *dispatcher) holdsRecaps() bool {
-	return len(d.recapped) > 0 || slices.ContainsFunc(d.list, func(s *stream) bool { return s.From < min(s.recapped, s.End) })
+	return len(d.recapped)+len(d.earlyFailures) > 0 || slices.ContainsFunc(d.list, func(s *stream) bool { return s.From < min(s.recapped, s.End) })
 }
 
 func (s *stream) recapNeedsRead() bool {
@@ -89,12 +92,33 @@ func (s *stream) passRecapped() bool {
 // recapFailure takes a member's word that an event has failed. Without it, a member that gave
 // the stream up after a failover would have that event tried again at once, whatever pause it had asked for.
 func (d *dispatcher) recapFailure(ack *api.RunAck) {
-	s := d.streams[ack.Stream]
-	if s == nil && d.isDormant(ack.Stream) {
-		s = d.stream(ack.Stream)
+	failure := &api.RunAck{Next: ack.Next, Count: ack.Count, Error: api.FailureText(ack.Error), RetryAfterMs: ack.RetryAfterMs}
+	switch offset := record.Offset(ack.Next); {
+	case offset < d.scanned:
+		d.giveFailure(ack.Stream, failure)
+	case offset < d.shard.log.Applied() && len(d.earlyFailures) < maxRecapped && api.CheckName("stream", ack.Stream) == nil:
+		if d.earlyFailures == nil {
+			d.earlyFailures = map[string]*api.RunAck{}
+		}
+		d.earlyFailures[strings.Clone(ack.Stream)] = failure
 	}
-	if s != nil && s.lacks(ack) {
-		s.recappedFailure = &api.RunAck{Next: ack.Next, Count: ack.Count, Error: api.FailureText(ack.Error), RetryAfterMs: ack.RetryAfterMs}
+}
+
+// takeEarlyFailure gives a stream one that was recapped before the feed had reached its event, once it has.
+func (d *dispatcher) takeEarlyFailure(name string) {
+	if failure := d.earlyFailures[name]; failure != nil && record.Offset(failure.Next) < d.scanned {
+		delete(d.earlyFailures, name)
+		d.giveFailure(name, failure)
+	}
+}
+
+func (d *dispatcher) giveFailure(name string, failure *api.RunAck) {
+	s := d.streams[name]
+	if s == nil && d.isDormant(name) {
+		s = d.stream(name)
+	}
+	if s != nil && s.lacks(failure) {
+		s.recappedFailure = failure
 		s.wake()
 	}
 }
@@ -107,6 +131,7 @@ func (s *stream) lacks(failure *api.RunAck) bool {
 
 // takeRecappedFailure counts it once nobody holds the stream, and reports whether the stream must wait.
 func (s *stream) takeRecappedFailure() bool {
+	s.d.takeEarlyFailure(s.Stream)
 	f := s.recappedFailure
 	if f == nil || s.holder != nil {
 		return false

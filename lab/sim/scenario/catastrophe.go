@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -58,10 +59,11 @@ func (s *story) catastrophe() {
 			if !n.Running() {
 				return fmt.Errorf("%v is down", n)
 			}
-			// A node that has restarted around its drain rightly says that the operator has yet to remove it.
+			// A node that has restarted around its drain or its removal is rightly reported.
 			self, _ := s.Map().Member(n.ID())
 			unexpected := func(p *api.Problem) bool {
-				return p.Kind != api.ProblemMemberChange.Name || self.State != shardmap.Draining
+				namesRetired := slices.ContainsFunc(s.retired, func(gone *sim.Node) bool { return strings.HasPrefix(p.Text, gone.Addr+" was removed") })
+				return p.Kind != api.ProblemMemberChange.Name || self.State != shardmap.Draining && !namesRetired
 			}
 			if status := n.Status(); !status.Ready || status.RepairShards > 0 || slices.ContainsFunc(status.Findings, unexpected) {
 				return fmt.Errorf("%v has %d to repair, and says %q", n, status.RepairShards, status.Problems)
