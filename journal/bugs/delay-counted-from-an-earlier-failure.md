@@ -11,3 +11,5 @@
 **A second way.** A member remembers one failure for each stream, to report it again if a change of epoch has lost it. A parked event of that stream that was retried in between erased it, so the failure went uncounted. It is now kept. One seed of 300 showed this under G6, and it has no story of its own.
 
 **A third way.** A member recapped a failure to a new writer whose feed had yet to reach that event. The writer dropped it, and gave the stream to a newcomer with no failure counted. Such a recap now waits for the feed, as those of handled events do. Seed 3325 showed it, and passes now. It has no story of its own.
+
+**A fourth way.** If two failures were lost with a writer, their recap counted as one. It now sets the count. Seed 634 showed it.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -144,6 +145,7 @@ func (s *stream) takeRecappedFailure() bool {
 	if !s.lacks(f) || s.From != record.Offset(f.Next) {
 		return false
 	}
+	s.Failures = min(f.Count, math.MaxInt32) // Earlier ones may have been lost with it.
 	s.failUnsent(sent{offset: s.From, timeMs: s.TimeMs}, false, f.Error, f.RetryAfterMs)
 	return true
 }
