@@ -1,5 +1,6 @@
 package health
 
+import "github.com/harborline/tideline/internal/trial"
 import (
 	"slices"
 	"time"
@@ -102,7 +103,9 @@ func (m *Member) able() bool { return m.Reachable && !m.isDown() }
 func (m *Member) isDown() bool { return m.Said.Leaving || (m.Fault != None && !m.IsSlow()) }
 
 // SeemsDead reports whether the member has been silent for longer than a stall lasts.
-func (m *Member) SeemsDead() bool { return m.Fault == Silent && m.Silence > timing.DeadAfter }
+func (m *Member) SeemsDead() bool {
+	return m.Fault == Silent && m.Silence > timing.DeadAfter && (!trial.LateDead || m.Silence > timing.ReplaceAfter)
+}
 
 // IsSlow reports whether the member works, but is late in some way.
 func (m *Member) IsSlow() bool { return m.Fault == Slow || m.Fault == SlowDisk }

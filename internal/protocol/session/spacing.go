@@ -1,5 +1,6 @@
 package session
 
+import "github.com/harborline/tideline/internal/trial"
 import (
 	"time"
 
@@ -16,7 +17,8 @@ const lagPerSpacingDelay = 2
 func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
 	delay := max(set.detector.Queueing().Least, set.rationing.writeLag()/lagPerSpacingDelay)
 	set.spacing.Tick(step, delay, set.exchanges.TakePackets()+relayedPackets)
-	if stopping {
+	trial.Spacing.Store(int64(set.spacing.Now()))
+	if stopping || trial.NoSpacing {
 		set.spacing = exchange.Spacing{}
 	}
 	set.exchanges.SetSpacing(set.spacing.Now())

@@ -1,5 +1,6 @@
 package poller
 
+import "github.com/harborline/tideline/internal/trial"
 import "time"
 
 // The protocol thread spends the gap between its turns on clients' connections, beside the socket threads.
@@ -33,7 +34,9 @@ func (t *thread) help(until time.Duration) {
 }
 
 // sharesSets reports whether the protocol thread may be in a socket thread's set.
-func (p *Poller) sharesSets() bool { return p.pace.gap.Load() > 0 && p.crew.helped.Load() }
+func (p *Poller) sharesSets() bool {
+	return !trial.NoHelp && p.pace.gap.Load() > 0 && p.crew.helped.Load()
+}
 
 // helpWriting reports whether it has finished some set's mail. It takes the sets in the opposite order to their owners.
 func (t *thread) helpWriting() (wrote bool) {

@@ -1,5 +1,6 @@
 package poller
 
+import "github.com/harborline/tideline/internal/trial"
 import (
 	"sync/atomic"
 	"time"
@@ -98,6 +99,7 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 		gap = time.Duration(float64(gap) * stretchFor(p.starved))
 	}
 	p.gap.Store(int64(gap))
+	trial.Gap.Store(int64(gap))
 	p.window.Store(uint64(now / countWindow))
 	p.began = now
 	return elapsed
@@ -105,6 +107,9 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 
 // stretchFor returns how many times as far apart rounds are, given the share of the time spent waiting for a CPU.
 func stretchFor(starved float64) float64 {
+	if trial.OldGap {
+		return 1 + 3*min(max(starved-0.2, 0)/0.2, 1)
+	}
 	return 1 + (mostStretch-1)*min(max(starved-starvedFrom, 0)/(starvedFully-starvedFrom), 1)
 }
 
@@ -124,6 +129,9 @@ func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap))
 func gapFor(frames, clients float64, crowded, helped bool) time.Duration {
 	switch {
 	case crowded && helped:
+		if trial.OldGap {
+			return crowdGap
+		}
 		return crowdGapFor(roundClients / clients)
 	case crowded:
 		return crowdGapFor(roundFrames / max(frames, 1))

@@ -1,5 +1,6 @@
 package poller
 
+import "github.com/harborline/tideline/internal/trial"
 import (
 	"cmp"
 	"slices"
@@ -163,6 +164,19 @@ func (t *thread) socketRound() (done bool) {
 		gap = p.turnGap()
 	}
 	t.yielder.YieldIfDue()
+	if trial.OldRounds {
+		t.nap(t.lookedAt + gap)
+		patience := idleWait
+		if len(t.sets) == 0 {
+			patience = forever
+		}
+		t.await(p.now() + patience)
+		done = t.read(socketSlice)
+		t.spent.reading = t.lap()
+		done = t.write(socketSlice) && done
+		t.spent.writing = t.lap()
+		return done
+	}
 	called := t.doze(t.lookedAt + gap)
 	t.findSets()
 	t.lap()

@@ -1,5 +1,6 @@
 package storage
 
+import "github.com/harborline/tideline/internal/trial"
 import "github.com/harborline/tideline/internal/server/storage/logfile"
 
 // A log that has no spare to overwrite (recycle.go) would lengthen its file with every batch. So a small batch that does
@@ -19,7 +20,7 @@ func (l *recordLog) padded(h *head, batch logfile.Batch) []byte {
 	case end <= h.length:
 		// The kernel would first read a block that is written only in part, unless it was still in the page cache.
 		end = min(wholeBlocks(end), h.length)
-	case h == &l.live && size <= largestAheadBatch && !l.space.isTight():
+	case !trial.NoZeros && h == &l.live && size <= largestAheadBatch && !l.space.isTight():
 		ahead := min(max(batchesAhead*size, leastAheadBytes), h.fileBytes/16)
 		end = max(end, min(wholeBlocks(end+ahead), h.fileBytes))
 	}
