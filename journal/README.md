@@ -81,7 +81,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Of two histories that have heard of each other, the later one serves](one-history-serves.md)
 - [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)
-- [Turns set the pace, and a busy protocol thread stays awake](pacing-by-need.md)
+- [Turns that set the pace made the median quicker and the failover longer, and were taken out](pacing-by-need.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
 - [The packages renew in batches, beside a twin](package-renewals.md)
 - [Packages for TypeScript and Python, and one suite for all clients](packages-for-other-languages.md)
@@ -120,6 +120,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node that is short of CPU works in larger batches](short-of-cpu.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
+- [Socket threads around a protocol thread](socket-threads.md)
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 - [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
@@ -152,6 +153,5 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Who tells clients of a new writer](pushing-routes.md). Superseded by [hedging to the successor](hedging-to-the-successor.md).
 - [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md). Superseded by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.
 - [Rounds without wake-ups](rounds.md). Superseded in part by [socket threads](socket-threads.md): clients and peers no longer share a round.
-- [Socket threads around a protocol thread](socket-threads.md). Superseded in part by [pacing by need](pacing-by-need.md): socket threads follow the turns, and the protocol thread helps them.
 - [The suspicion timeout](suspicion-timeout.md). Superseded by [the rebuilt reaction](reacting.md) and [detecting by the stream](detecting-by-the-stream.md).
 - [One service behind every way in](ways-in.md). Superseded in part by [one table of calls](one-front-end.md): there is no gRPC connection in memory.

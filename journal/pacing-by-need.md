@@ -1,4 +1,6 @@
-# Turns set the pace, and a busy protocol thread stays awake
+# Turns that set the pace made the median quicker and the failover longer, and were taken out
+
+**Taken out.** The code is whole at 9d696cbe. [A later comparison](the-longer-failover.md) gave it a longest wait of 185 ms against 144 with the old pacing, and a calm p99 of 50 against 35. That evidence is weak, but the failover and the tail count for more than the median, and it also took more CPU. It is worth trying again where nodes have cores of their own. The rest of this entry describes it as it was.
 
 **Problem.** At Harborline's load a median append took 12 ms, where the hardware needs about 1. [Nearly all of it](where-the-time-goes.md) was six hand-overs between paced threads. A review's switches took only a fifth off.
 

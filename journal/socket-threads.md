@@ -1,6 +1,6 @@
 # Socket threads around a protocol thread
 
-**Superseded** in part by [pacing by need](pacing-by-need.md): socket threads follow the turns, and the protocol thread helps them.
+[Another pacing](pacing-by-need.md) was tried later, and taken out again.
 
 At b18acb5 up to three goroutines each carried a round from the sockets, through the turn, and back. One lock covered all reading and another the turn,
 so a node stopped growing at three cores, and a rush of clients stood between a peer's heartbeat and its answer. While rounds were paced, the node's timers ran only with the next round.

@@ -43,3 +43,5 @@ Nine of the eleven runs lost over half a core. In the first fault, the last held
 | old pacing | 178 (1.5), 326 (3.5) |
 
 **Next:** on a quiet host, run `python3 trial.py 600 main H HR HRG old` at 65a48650, with 0.4.0's binary as `../start/tideline`. H turns off the help, R restores the old rounds, and G the old gap.
+
+**Decision.** The new pacing was taken out on this evidence, whole, since its parts had not been told apart.

@@ -2,7 +2,9 @@
 
 This is the table to read before choosing what to speed up.
 
-## Now
+## With a pacing that was taken out again
+
+The poller is now as in the older table, further down.
 
 This is one run of `silent.json` at e114da9b, with [turns that set the pace](pacing-by-need.md) and recycled log files. That entry has the other runs, which were all slower. The host withheld nothing. Times are means in ms.
 

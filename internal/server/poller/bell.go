@@ -18,30 +18,15 @@ type bell struct {
 	closed bool
 }
 
-// These are the bits of a bell's state. Its thread sets awaited and dozing, and others set rung and hurried.
+// The states of a bell.
 const (
-	// rung ends an await.
-	rung int32 = 1 << iota
+	silent int32 = iota
+	rung
 	awaited
-	// hurried ends a doze.
-	hurried
-	dozing
 )
 
-func (b *bell) ring() { b.sound(rung) }
-
-// hurry is ring, and also ends a doze.
-func (b *bell) hurry() { b.sound(rung | hurried) }
-
-func (b *bell) sound(bits int32) {
-	if b.state.Load()&bits == bits {
-		return
-	}
-	before := b.state.Or(bits)
-	news := bits &^ before
-	endsAwait := before&awaited != 0 && news&rung != 0
-	endsDoze := before&dozing != 0 && news&hurried != 0
-	if !endsAwait && !endsDoze {
+func (b *bell) ring() {
+	if b.state.Load() == rung || b.state.Swap(rung) != awaited {
 		return
 	}
 	b.mu.Lock()
@@ -52,13 +37,10 @@ func (b *bell) sound(bits int32) {
 }
 
 // await reports whether the thread may wait, which it may not once the bell has rung.
-func (b *bell) await() bool { return b.state.CompareAndSwap(0, awaited) }
-
-// doze is await for a wait that only hurry ends.
-func (b *bell) doze() bool { return b.state.Or(dozing)&hurried == 0 }
+func (b *bell) await() bool { return b.state.CompareAndSwap(silent, awaited) }
 
 // silence reports whether the bell has rung. It must come before the thread looks for what the bell was rung for.
-func (b *bell) silence() bool { return b.state.Swap(0)&rung != 0 }
+func (b *bell) silence() bool { return b.state.Swap(silent) == rung }
 
 func (b *bell) close() {
 	b.mu.Lock()

@@ -20,15 +20,13 @@ const (
 	aloneShare = 0.5
 	// Otherwise there are enough socket threads for each to work for at most socketShare of its time.
 	socketShare = 0.8
-	// The protocol thread helps them while the clients take helpShare of one thread's time. Below that it would mostly find nothing.
-	helpShare = 0.5
 	// A thread leaves once it has been needless for idleWindows in a row.
 	idleWindows = 10
 	// One joins at once when another has run out of time in roundsBeforeHiring in a row.
 	roundsBeforeHiring = 2
 
 	// With linkCPUs or more, the link thread works from when turns and peers together take
-	// linkFromShare of the time that the protocol thread can get, until they take only linkUntilShare.
+	// linkFromShare of one thread's time, until they take only linkUntilShare.
 	linkCPUs       = 4
 	linkFromShare  = 0.92
 	linkUntilShare = 0.88
@@ -46,13 +44,9 @@ type crew struct {
 	spareFor int
 	// linking is set while the link thread is at work.
 	linking atomic.Bool
-	// helped is set while the protocol thread helps the socket threads.
-	helped atomic.Bool
-	_      [64]byte // Every round writes the following, and reads the above.
+	_       [64]byte // Every round writes the following, and reads the above.
 	// These measure the work for ordinary connections, for peers, and in turns, whichever thread does it.
 	sockets, links, turns meter
-	// help is the part of the first that the protocol thread has done for the socket threads. It is not in sockets.
-	help meter
 }
 
 type meter struct {
@@ -96,9 +90,8 @@ func (p *Poller) countRound(t *thread, ran time.Duration, done bool) {
 		p.crew.links.add(ran)
 	case p.protocol:
 		clients := t.spent.reading + t.spent.writing
-		share := float64(ran) / float64(max(t.spent.helping+clients+t.spent.peers+t.spent.turn, ran, 1))
+		share := float64(ran) / float64(max(clients+t.spent.peers+t.spent.turn, ran, 1))
 		p.crew.sockets.add(time.Duration(share * float64(clients)))
-		p.crew.help.add(time.Duration(share * float64(t.spent.helping)))
 		p.crew.links.add(time.Duration(share * float64(t.spent.peers)))
 		p.crew.turns.add(time.Duration(share * float64(t.spent.turn)))
 		if !done {
@@ -124,18 +117,17 @@ func (p *Poller) hire() {
 func (p *Poller) resize(elapsed time.Duration) {
 	working := p.crew.working.Load()
 	p.employ(working, int64(p.crew.next(int(working), elapsed)))
-	if wanted := p.config.CPUs >= linkCPUs && p.crew.wantsLinkThread(1-p.pace.starved); p.crew.linking.Swap(wanted) != wanted {
+	if wanted := p.config.CPUs >= linkCPUs && p.crew.wantsLinkThread(); p.crew.linking.Swap(wanted) != wanted {
 		p.protocol.bell.ring()
 		p.linkThread.bell.ring()
 	}
 }
 
-// wantsLinkThread is given the share of its time in which the protocol thread has not been waiting for a CPU.
-func (c *crew) wantsLinkThread(available float64) bool {
+func (c *crew) wantsLinkThread() bool {
 	if c.linking.Load() {
-		return c.links.load+c.turns.load > linkUntilShare*available
+		return c.links.load+c.turns.load > linkUntilShare
 	}
-	return c.links.load+c.turns.load > linkFromShare*available
+	return c.links.load+c.turns.load > linkFromShare
 }
 
 func (p *Poller) employ(before, after int64) {
@@ -150,12 +142,10 @@ func (p *Poller) employ(before, after int64) {
 // next returns how many threads should work after a window of the given length.
 func (c *crew) next(working int, elapsed time.Duration) int {
 	c.sockets.endWindow(elapsed)
-	c.help.endWindow(elapsed)
 	c.links.endWindow(elapsed)
 	c.turns.endWindow(elapsed)
-	c.helped.Store(working > 0 && c.sockets.load+c.help.load >= helpShare)
-	needed := min(max(int(math.Ceil(c.sockets.load/socketShare)), min(working, 1)), c.most)
-	if c.sockets.load+c.help.load+c.links.load+c.turns.load < aloneShare {
+	needed := min(int(math.Ceil(c.sockets.load/socketShare)), c.most)
+	if c.sockets.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0
 	}
 	if needed >= working {

@@ -28,18 +28,18 @@ const (
 	quietWindows    = 4
 	roundFrames     = 24
 	crowdGap        = 2 * time.Millisecond
-	// While socket threads are at work, there are turnsPerRound turns in each gap, and a crowd's gap waits for
-	// roundClients. A turn that answers clients begins their thread's round, so the whole gap passes only if none does.
+	// While socket threads are at work, there are turnsPerRound turns for each of their
+	// rounds. An append waits for four turns on its way, and for only two rounds. So a crowd's
+	// rounds are then always crowdGap apart (journal/socket-threads.md).
 	turnsPerRound = 2
-	roundClients  = 9
 
 	// A node is short of CPU if the protocol thread has waited for one for over starvedFrom of the last
 	// starvedMemory or so. A crowd's rounds and turns then move apart, to mostStretch times as far at starvedFully.
 	// Larger batches cost less, and requests lose less by that than by queueing. See journal/short-of-cpu.md.
-	starvedFrom   = 0.25
-	starvedFully  = 0.45
+	starvedFrom   = 0.2
+	starvedFully  = 0.4
 	starvedMemory = time.Second
-	mostStretch   = 8
+	mostStretch   = 4
 )
 
 // A load is what has been read. clients counts the ordinary connections that have
@@ -93,7 +93,7 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 	weight := float64(min(elapsed, quietWindows*countWindow)) / float64(starvedMemory)
 	p.starved += weight * (min(float64(p.waited)/float64(elapsed), 1) - p.starved)
 	p.waited = 0
-	gap := gapFor(float64(p.frames.Swap(0))/windows, clients/windows, crowded, helped)
+	gap := gapFor(float64(p.frames.Swap(0))/windows, crowded, helped)
 	if crowded && helped {
 		gap = time.Duration(float64(gap) * stretchFor(p.starved))
 	}
@@ -120,20 +120,15 @@ func (p *Poller) turnGap() time.Duration {
 // SetLeastGap keeps turns at least this far apart, whatever the load.
 func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap)) }
 
-// gapFor returns the time between rounds, given the frames and the clients of a countWindow.
-func gapFor(frames, clients float64, crowded, helped bool) time.Duration {
+// gapFor returns the time between rounds, given the frames of a countWindow.
+func gapFor(frames float64, crowded, helped bool) time.Duration {
 	switch {
 	case crowded && helped:
-		return crowdGapFor(roundClients / clients)
+		return crowdGap
 	case crowded:
-		return crowdGapFor(roundFrames / max(frames, 1))
+		return min(max(time.Duration(roundFrames/max(frames, 1)*float64(countWindow)), longGap), crowdGap)
 	case frames <= lightFrames:
 		return 0
 	}
 	return min(max(time.Duration(frames/heavyFrames*float64(longGap)), shortGap), longGap)
-}
-
-// crowdGapFor returns a crowd's gap, given how many windows it would like to wait.
-func crowdGapFor(windows float64) time.Duration {
-	return min(max(time.Duration(windows*float64(countWindow)), longGap), crowdGap)
 }

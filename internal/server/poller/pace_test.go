@@ -1,11 +1,8 @@
 package poller
 
 import (
-	"net"
 	"testing"
 	"time"
-
-	"github.com/harborline/tideline/internal/frame"
 )
 
 func TestOnlyClientsThatSendNowAndThenAreACrowd(t *testing.T) {
@@ -48,8 +45,8 @@ func playCrowd(p *pace, length, window, waited time.Duration) time.Duration {
 }
 
 func TestACrowdIsStillOneWhenWindowsEndLate(t *testing.T) {
-	if gap := playCrowd(new(pace), time.Second, 2*countWindow, 0); gap != longGap {
-		t.Errorf("rounds are %v apart, want %v", gap, longGap)
+	if gap := playCrowd(new(pace), time.Second, 2*countWindow, 0); gap != crowdGap {
+		t.Errorf("rounds are %v apart, want %v", gap, crowdGap)
 	}
 }
 
@@ -60,85 +57,14 @@ func TestRoundsMoveApartWhileTheCPUIsShort(t *testing.T) {
 		name                         string
 		length, window, waited, want time.Duration
 	}{
-		{"with the usual waits", 5 * time.Second, window, window / 10, longGap},
-		{"after one pause", time.Second, time.Second, time.Second, longGap},
-		{"when starved", 5 * time.Second, window, window / 2, mostStretch * longGap},
-		{"afterwards", 2 * time.Second, window, window / 10, longGap},
+		{"with the usual waits", 5 * time.Second, window, window / 10, crowdGap},
+		{"after one pause", time.Second, time.Second, time.Second, crowdGap},
+		{"when starved", 5 * time.Second, window, window / 2, mostStretch * crowdGap},
+		{"afterwards", 2 * time.Second, window, window / 10, crowdGap},
 	} {
 		playCrowd(p, step.length, step.window, step.waited)
 		if gap := playCrowd(p, window, window, 0); gap != step.want {
 			t.Errorf("%s, rounds are %v apart, want %v", step.name, gap, step.want)
-		}
-	}
-}
-
-// Short gaps mean thousands of sleeps a second. If their usual lateness counted, they would pass for a shortage of CPU.
-func TestOnlyAnUnusuallyLateWakingIsAWaitForTheCPU(t *testing.T) {
-	const nap = 300 * time.Microsecond
-	for late, want := range map[time.Duration]time.Duration{-nap / 2: 0, 70 * time.Microsecond: 0, usualWaking + time.Millisecond: time.Millisecond} {
-		var s spent
-		s.addSleep(nap, nap+late)
-		if waited := nap + late - s.sleeping; waited != want {
-			t.Errorf("a sleep that was %v late counts as a wait of %v, want %v", late, waited, want)
-		}
-	}
-}
-
-// dozingThread returns a connection whose socket thread has begun a round, with an hour of its gap left.
-// The test acts for the protocol thread.
-func dozingThread(t *testing.T, onFrame func()) (p *Poller, c *Conn, client net.Conn, ended chan struct{}) {
-	p, err := newPoller(Config{CPUs: 4})
-	check(t, err)
-	p.pace.gap.Store(int64(time.Hour))
-	p.crew.working.Store(1)
-	client, accepted := socketPair(t)
-	c = adopt(t, p, accepted, Options{}, newHooks(onFrame))
-	ended = make(chan struct{})
-	go func() {
-		defer close(ended)
-		p.sockets[0].socketRound()
-	}()
-	t.Cleanup(func() {
-		p.sockets[0].bell.hurry()
-		<-ended
-		p.Close(0)
-	})
-	return p, c, client, ended
-}
-
-func TestATurnsAnswersDoNotWaitOutTheGap(t *testing.T) {
-	read := make(chan struct{})
-	p, c, client, _ := dozingThread(t, func() { close(read) })
-	sendFrame(t, client, nil)
-	time.Sleep(moment / 10)
-	c.Send(message("answer"), 6)
-	c.set.post(p.protocol)
-	check(t, client.SetReadDeadline(time.Now().Add(10*time.Second)))
-	_, err := frame.Read(client, 6)
-	check(t, err)
-	select {
-	case <-read:
-	case <-time.After(10 * time.Second):
-		t.Error("the round that wrote the answer left a request unread")
-	}
-}
-
-// Otherwise clients, or threads that post to each other, would set the pace.
-func TestNothingButATurnEndsTheGap(t *testing.T) {
-	_, c, client, ended := dozingThread(t, func() {})
-	sendFrame(t, client, nil)
-	c.SendNow(message("busy"), 4)
-	select {
-	case <-ended:
-		t.Error("the round ended within its gap")
-	case <-time.After(moment / 2):
-	}
-}
-
-func TestASmallCrowdDoesNotPayForQuickTurns(t *testing.T) {
-	for clients, want := range map[float64]time.Duration{30: crowdGap, 300: longGap} {
-		if gap := gapFor(2*clients, clients, true, true); gap != want {
-			t.Errorf("with %v clients in a window the gap is %v, want %v", clients, gap, want)
 		}
 	}
 }

@@ -12,17 +12,16 @@
 //
 // The protocol thread has the links that commits and heartbeats wait on, and gives the
 // owner a turn between reading and writing them. Socket threads do everything that a
-// client's connection needs, so no crowd of clients delays a peer. The protocol thread
-// helps them only while its next turn is not yet due (help.go).
+// client's connection needs, so no crowd of clients delays a peer.
 //
 // Passing work between threads costs wake-ups and cold caches. So there are only as many
 // socket threads at work as the load needs (crew.go). Under a light load there are
 // none, and the protocol thread carries a request from its socket to its answer.
 //
 // Under a light load, a round begins as soon as something arrives. Under a heavy
-// one the turns are paced: they begin a little apart, by the clock, so that no
+// one the rounds are paced: they begin a little apart, by the clock, so that no
 // sender has to wake a thread, and many requests share a turn, and with it its
-// messages and its sync (pace.go). The socket threads' rounds follow the turns.
+// messages and its sync (pace.go).
 package poller
 
 import (
@@ -87,8 +86,7 @@ type Config struct {
 	// and at the latest when the time that it last returned has passed.
 	Turn func() (next time.Duration)
 	// Read, if set, follows a run of Frames on the ordinary connections of one set, on the same
-	// thread, which may be the protocol thread. It lets handlers gather what they have read, and hand
-	// it over at once. See Conn.Set.
+	// thread. It lets handlers gather what they have read, and hand it over at once. See Conn.Set.
 	Read func(set int)
 	// Relay, if set, follows the reading in each round of a thread that serves ordinary connections, so at
 	// least once in each tick, soon after WakeRelay, and when the time that it last returned has passed. Several threads may call it at once.

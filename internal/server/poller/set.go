@@ -28,8 +28,6 @@ type set struct {
 	// unwritten is set while there is mail or a writable connection, and unread while the set needs another read.
 	unwritten, unread atomic.Bool
 	lag
-	// relayingUntil is a window of the pace. See isRelaying.
-	relayingUntil atomic.Uint64
 
 	serving sync.Mutex // is held while a thread reads or writes, and guards the following
 	// listing has the connections that were ready at listedAt. waiting is its end, which no round has had time for yet.
@@ -165,7 +163,7 @@ func (s *set) post(t *thread) {
 	clear(s.sent)
 	s.sent = s.sent[:0]
 	if owner := s.poller.ownerOf(s); owner != t {
-		owner.bell.hurry()
+		owner.bell.ring()
 	}
 }
 

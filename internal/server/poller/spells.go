@@ -45,7 +45,7 @@ func (t *thread) countSpell(length, ran time.Duration) {
 	s.working = len(t.sets) > 0
 	s.current.Length += length
 	s.current.Ran += ran
-	busy := t.spent.helping + t.spent.reading + t.spent.peers + t.spent.turn + t.spent.writing
+	busy := t.spent.reading + t.spent.peers + t.spent.turn + t.spent.writing
 	s.current.InTurns += time.Duration(float64(ran) * float64(t.spent.turn) / float64(max(busy, ran, 1)))
 	if s.current.Length >= spellLength || s.queue.Moved() {
 		s.current.Queued += s.queue.Take()

@@ -18,8 +18,6 @@ const (
 	staleLook = 20 * time.Microsecond
 	// idleWait is the longest time between a socket thread's rounds, and so the lag that it may seem to have as it wakes.
 	idleWait = 10 * time.Millisecond
-	// usualWaking is how late a sleep ends with CPUs to spare: the timer's slack, and the start of an idle CPU.
-	usualWaking = 100 * time.Microsecond
 	// forever is how long a thread waits if it has no deadline.
 	forever = time.Hour
 )
@@ -83,13 +81,7 @@ func (t *thread) run(name string, round func(*thread) (done bool)) {
 }
 
 // spent is where a round's time went. Sleeping is as far as it was meant, and oversleeping the rest.
-type spent struct{ sleeping, oversleeping, helping, reading, turn, peers, writing time.Duration }
-
-// addSleep counts a sleep that was meant to take at most limit.
-func (s *spent) addSleep(limit, took time.Duration) {
-	s.sleeping += min(took, limit+usualWaking)
-	s.oversleeping += max(took-limit-usualWaking, 0)
-}
+type spent struct{ sleeping, oversleeping, reading, turn, peers, writing time.Duration }
 
 func (t *thread) describeRound() (details []any) {
 	add := func(name string, d time.Duration) {
@@ -98,7 +90,6 @@ func (t *thread) describeRound() (details []any) {
 		}
 	}
 	add("waking", t.spent.oversleeping)
-	add("helping", t.spent.helping)
 	add("reading", t.spent.reading)
 	add("peers", t.spent.peers)
 	add("turn", t.spent.turn)
@@ -119,10 +110,7 @@ func (t *thread) lap() time.Duration {
 // protocolRound is a round of the protocol thread.
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
-	t.yielder.YieldIfDue()
-	next := min(t.lookedAt+p.turnGap(), t.turnDue)
-	t.help(next)
-	t.nap(next)
+	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
@@ -134,9 +122,9 @@ func (t *thread) protocolRound() (done bool) {
 	}
 	t.spent.peers = t.lap()
 
-	wait := p.config.Turn()
+	next := p.config.Turn()
 	t.spent.turn = t.lap()
-	t.turnDue = t.lapAt + wait
+	t.turnDue = t.lapAt + next
 
 	for _, s := range p.sets {
 		s.post(t)
@@ -153,9 +141,6 @@ func (t *thread) protocolRound() (done bool) {
 }
 
 // socketRound is a round of a socket thread, or of the link thread. One that has no sets only waits for its bell.
-//
-// A turn that has sent something begins the round at once, so what it sent waits for no clock, and
-// the turns' pace is the only one. The thread's own matters only while they have nothing for it.
 func (t *thread) socketRound() (done bool) {
 	p := t.poller
 	gap := time.Duration(p.pace.gap.Load())
@@ -163,27 +148,17 @@ func (t *thread) socketRound() (done bool) {
 		gap = p.turnGap()
 	}
 	t.yielder.YieldIfDue()
-	called := t.doze(t.lookedAt + gap)
-	t.findSets()
-	t.lap()
-	done = t.write(socketSlice)
-	t.spent.writing = t.lap()
-
+	t.nap(t.lookedAt + gap)
 	patience := idleWait
-	switch {
-	case called:
-		patience = 0
-	case len(t.sets) == 0:
+	if len(t.sets) == 0 {
 		patience = forever
-	case t != p.linkThread && p.sharesSets(): // It would be woken for each request that its helper takes.
-		patience = 0
 	}
-	t.await(t.lapAt + patience)
-	allRead := t.read(socketSlice)
+	t.await(p.now() + patience)
+	done = t.read(socketSlice)
 	t.spent.reading = t.lap()
-	done = done && t.write(socketSlice) // A second slice for the same backlog would starve the reading.
-	t.spent.writing += t.lap()
-	return done && allRead
+	done = t.write(socketSlice) && done
+	t.spent.writing = t.lap()
+	return done
 }
 
 // bulkRound is a round of the thread of bulk connections.
@@ -196,21 +171,15 @@ func (t *thread) bulkRound() {
 // nap sleeps until the given time, deaf to the bell and the sockets.
 func (t *thread) nap(until time.Duration) { t.sleep(until, nil, noBell) }
 
-// doze is nap, except that a turn's mail ends it. It reports whether the bell has rung.
-func (t *thread) doze(until time.Duration) (called bool) {
-	if t.bell.doze() {
-		t.sleep(until, nil, t.bell.heard)
-	}
-	return t.bell.silence()
-}
-
 func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
 	began := t.poller.now()
 	if began >= until {
 		return
 	}
 	t.waiter.wait(sets, bell, until-began, t.ready)
-	t.spent.addSleep(until-began, t.poller.now()-began)
+	woke := t.poller.now()
+	t.spent.sleeping += min(woke, until) - began
+	t.spent.oversleeping += max(woke-until, 0)
 }
 
 // await begins a round: it waits for work or for the deadline, and finds the thread's sets
@@ -221,9 +190,12 @@ func (t *thread) await(deadline time.Duration) {
 	// Unless rounds are paced, something has seldom arrived already, so the first look is left to the wait.
 	for look := p.pace.gap.Load() > 0; ; look = true {
 		mayWait := !t.bell.silence()
-		t.findSets()
-		for _, s := range t.sets {
-			mayWait = mayWait && !s.unwritten.Load() && !s.unread.Load()
+		t.sets = t.sets[:0]
+		for _, s := range p.sets {
+			if p.ownerOf(s) == t {
+				t.sets = append(t.sets, s)
+				mayWait = mayWait && !s.unwritten.Load() && !s.unread.Load()
+			}
 		}
 		looked := p.now()
 		mayWait = mayWait && looked < deadline
@@ -237,15 +209,6 @@ func (t *thread) await(deadline time.Duration) {
 			t.markAsleep(true)
 			t.sleep(deadline, t.sets, t.bell.heard)
 			t.markAsleep(false)
-		}
-	}
-}
-
-func (t *thread) findSets() {
-	t.sets = t.sets[:0]
-	for _, s := range t.poller.sets {
-		if t.poller.ownerOf(s) == t {
-			t.sets = append(t.sets, s)
 		}
 	}
 }
@@ -316,9 +279,9 @@ func (t *thread) writeSet(s *set) (done bool) {
 }
 
 // enter locks a set, whose last owner may still be in it. The protocol thread
-// must not wait for that one, and comes back in its next round instead. Nor does a socket thread wait for its helper.
+// must not wait for that one, and comes back in its next round instead.
 func (t *thread) enter(s *set) bool {
-	if t == t.poller.protocol || s.isOrdinary() && t.poller.sharesSets() {
+	if t == t.poller.protocol {
 		return s.serving.TryLock()
 	}
 	s.serving.Lock()

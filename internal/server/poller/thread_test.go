@@ -216,20 +216,3 @@ func TestReplicationKeepsItsOrderWhileTheLinkThreadComesAndGoes(t *testing.T) {
 		})
 	}
 }
-
-func TestAProtocolThreadThatNeverRestsIsFullEvenIfItOftenWaitsForACPU(t *testing.T) {
-	for starved, want := range map[float64]bool{0: false, 0.3: true} {
-		p, err := newPoller(Config{CPUs: linkCPUs})
-		check(t, err)
-		defer p.Close(0)
-		p.pace.starved = starved
-		for range 10 * idleWindows {
-			p.crew.turns.add(countWindow * 52 / 100)
-			p.crew.links.add(countWindow * 16 / 100)
-			p.resize(countWindow)
-		}
-		if got := p.crew.linking.Load(); got != want {
-			t.Errorf("running for 68%% and waiting for %v%%, the link thread works: %v", 100*starved, got)
-		}
-	}
-}

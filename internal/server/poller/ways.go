@@ -20,13 +20,4 @@ func (c *Conn) CountWay(to string) {
 		c.ways = new(ways)
 	}
 	c.set.load.countClient(&c.ways[maphash.String(waysSeed, to)%uint64(len(c.ways))], c.set.poller.pace.window.Load())
-	if to != "" {
-		c.set.relayingUntil.Store(c.set.poller.pace.window.Load() + relayingWindows)
-	}
 }
-
-// relayingWindows is how long a set counts as relaying after a frame that names a node.
-const relayingWindows = 100
-
-// isRelaying reports whether reading the set is likely to need the owner's relay, which a socket thread may be in.
-func (s *set) isRelaying() bool { return s.poller.pace.window.Load() < s.relayingUntil.Load() }
