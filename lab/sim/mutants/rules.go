@@ -322,7 +322,7 @@ var All = append([]Mutant{
 	}},
 	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
 		{"protocol/session/session.go", "// Close ends the session.", "func (s *Session) Forwarded() bool { return s.forwarded }\n// Close ends the session."},
-		{"protocol/shard/read.go", "switch outcome, lost := history.OutcomeOf", "if session.Forwarded() && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
+		{"protocol/shard/read.go", "host.Padded(now()-began))\n", "host.Padded(now()-began)); if session.Forwarded() && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }\n"},
 	}},
 	{"17h", "a paged list leaves out the time that its pages took", []Edit{
 		{"protocol/session/transfers.go", "host.Padded(s.set.host.Now()-t.taken)", "host.Padded(0)"},
