@@ -45,3 +45,25 @@ Nine of the eleven runs lost over half a core. In the first fault, the last held
 **Next:** on a quiet host, run `python3 trial.py 600 main H HR HRG old` at 65a48650, with 0.4.0's binary as `../start/tideline`. H turns off the help, R restores the old rounds, and G the old gap.
 
 **Decision.** The new pacing was taken out on this evidence, whole, since its parts had not been told apart.
+
+## After it was taken out
+
+`silent.json` with `--no-stamps`, at ebc8c68c and with 0.4.0's nodes in turn, under the same clients. Two machines ran six pairs each, after a pair for warming up. No run broke a promise.
+
+The second machine was mostly quiet. These are the medians and ranges of the four runs of each build that lost under half a core:
+
+| nodes | longest append wait, ms | calm p50, ms | calm p99, ms | server cores |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 105 (89 to 138) | 13.8 (11.2 to 14.7) | 29 (23 to 32) | 9.7 |
+| ebc8c68c | 105 (83 to 160) | 11.2 (10.1 to 14.0) | 24 (22 to 38) | 9.7 |
+
+Its other runs had longest waits of 198 and 266 ms for 0.4.0, and 191 and 252 for the new nodes.
+
+The first machine was too slow for the load, even when nothing was stolen. Each cell has the longest wait and the calm p99 in ms, and the cores stolen:
+
+| nodes | runs |
+| --- | --- |
+| 0.4.0 | 253, 89 (0.2); 323, 93 (0.2); 379, 116 (2.0); 2,146, 1,035 (1.7); 5,508, 3,934 (3.6); 9,705, 7,119 (6.3) |
+| ebc8c68c | 577, 233 (0.1); 690, 162 (1.0); 834, 261 (1.8); 904, 281 (1.2); 947, 292 (2.5); 3,260, 965 (3.8) |
+
+**So where CPU is only just short, the new nodes wait two to three times as long, and where it is very short they wait less.** They sent fewer segments there, so [the spacing](exchanges.md) was on, and is the likely cause of both. It saves packets, and on that machine those were not what was scarce. This is not fixed. The next step is to raise the spacing only while that shortens the queue.
