@@ -5,3 +5,19 @@
 The log and the registry together have carried only one Harborline. One machine of 32 threads can't play more, since the clients alone take 13 cores for each.
 
 **Do eight nodes of 8 cores carry `tenfold.json` at scale 0.3, with TLS and tokens, through a silent node? If not, what gives out first: a protocol thread, the test network's packets, or the clients?** The smallest cluster that answers it has those eight, and eight machines of 8 cores for the clients.
+
+## The first try, at 081193fc
+
+**No: they carry about 260,000 appends a second, which is 1.7 times Harborline.** The nodes were in three zones with no added delay, and had 1,024 shards. Three of the eight machines were about half as quick as the best. These are single runs, and only the last was checked.
+
+| load | acknowledged, a second | p99 | a node's cores | its segments a second, in and out |
+| --- | --- | --- | --- | --- |
+| 3 times | 270,000 of 450,000 | over 30 s | 2.3 to 3.1 | 47,000 to 98,000, and 85,000 to 158,000 |
+| 1.8 times | 260,000 of 270,000 | 18 s, and growing | 2.0 to 3.2 | 44,000 to 105,000, and 97,000 to 154,000 |
+| `silent.json`, with 256 shards | all | 576 ms, with a median of 27 | 1.4 to 2.1 | 67,000 to 100,000, and 98,000 to 161,000 |
+
+- **The slow machines' protocol threads gave out first,** with half of every machine idle. Such a thread took 0.88 of a core for about 28,000 writes a second, their share of followers' work, and 7,000 renewals. Its profile is flat: applying 25%, timers 14%, prefetching 13%, clients' requests 13%, the links 15%, and routes and maps 5%.
+- **The quick machines had room and took no more.** All nodes wrote about equal shares.
+- **The test network is close behind.** Its tunnel's busiest thread was 65 to 95% full on every node. At Harborline's own load, one slow node's network queued for a second or two every few seconds, and that made the p99. The spacing swung between 0 and about 10 ms, and came too late for those spells.
+- In that run a node was cut off for 8 s. The longest wait was 1.29 s, no longer than the calm ones. All 7.5 million appends were acknowledged, no promise was broken and no live lease was lost.
+- The clients took 3.5 to 4.5 of their 8 cores at three times the load, and were not the limit.
