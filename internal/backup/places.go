@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // Cursors and states refer to places in the old log, which a restore moves along with the events. New offsets
@@ -21,6 +23,8 @@ type restoringShard struct {
 	// ahead has the old offsets that the events sent so far have not reached, in order.
 	ahead []uint64
 	moved map[uint64][]*uint64
+	// occupied has the old offsets among those at which the backup has an event.
+	occupied map[record.Offset]bool
 	// ends has, for each heir, the offset after the last event that went there.
 	ends []*uint64
 	// losses has the ends of those that they have not passed, in order.
@@ -71,6 +75,7 @@ func (r *restoring) followPlaces() {
 		slices.Sort(s.ahead)
 		s.losses = slices.DeleteFunc(slices.Sorted(slices.Values(r.contents.shards[i].losses)), func(end uint64) bool { return end <= r.contents.shards[i].horizon })
 		s.moved = map[uint64][]*uint64{}
+		s.occupied = map[record.Offset]bool{}
 		for _, heir := range r.heirsOf(uint32(i)) {
 			s.ends = append(s.ends, r.ends[heir])
 		}
@@ -91,6 +96,9 @@ func placesOf(cursor *api.BackupPart_SavedCursor) (places []*api.BackupPart_Plac
 func (r *restoring) sending(old uint32, e *api.Event) (next *uint64) {
 	s, shard, next := &r.shards[old], r.cluster.ShardOf(e.Stream), new(uint64)
 	s.reach(e.Offset)
+	if s.moved[e.Offset] != nil {
+		s.occupied[record.Offset(e.Offset)] = true
+	}
 	r.pass(s, shard, next)
 	for _, g := range r.regroupings {
 		g.sending(old, e, shard, next)
@@ -152,6 +160,9 @@ func (r *restoring) moveCursor(old *api.BackupPart_SavedCursor) movedCursor {
 // moveState takes an entry to the shard of its name, if there are more shards. Its places must then be among that name's events.
 func (r *restoring) moveState(old *api.BackupPart_State) *api.BackupPart_State {
 	entry := proto.CloneOf(old)
+	if entry.Machine == groups.Ledgers.Name {
+		groups.KeepFailuresAt(entry, r.shards[entry.Shard].occupied)
+	}
 	if r.reshards() {
 		entry.Shard = r.cluster.ShardOf(entry.Name)
 	}

@@ -127,7 +127,11 @@ func (g *regrouping) sending(old uint32, e *api.Event, shard uint32, next *uint6
 		if s.later == nil {
 			s.later, s.unhandled = map[string]*newBacklog{}, next
 		}
-		s.later[e.Stream] = &newBacklog{groups.Backlog{Stream: e.Stream, Count: 1, TimeMs: e.TimeMs, Failures: backlog.Failures}, next, next}
+		s.later[e.Stream] = &newBacklog{groups.Backlog{Stream: e.Stream, Count: 1, TimeMs: e.TimeMs}, next, next}
+		if offset == backlog.From && backlog.Failures > 0 {
+			s.later[e.Stream].Failures = backlog.Failures
+			s.passLater() // Only a backlog keeps the count.
+		}
 	}
 }
 

@@ -176,3 +176,39 @@ func TestAGapThatNoMemberHasBeenToldOfIsNotCountedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The failing event of one stream has been trimmed, and that of another has not.
+func TestFailuresStayWithTheirEventInARestore(t *testing.T) {
+	for _, shards := range []int{1, 2} {
+		definition, _ := (&api.GroupDefinition{Generation: 1}).MarshalVT()
+		progress := &api.BackupPart_State{Machine: groups.Ledgers.Name, Name: "workers"}
+		(&groups.Change{Begin: &groups.Identity{Generation: 1}, Marks: groups.Marks{Next: 9}, Backlogs: []groups.Backlog{
+			{Stream: "kept", From: 1, End: 2, Count: 1, Failures: 2},
+			{Stream: "trimmed", From: 2, End: 4, Count: 2, Failures: 3},
+		}}).ExportTo(progress, 0)
+		r := &restoring{cluster: client.Cluster{Shards: shards}, starts: slices.Repeat([]uint64{100}, shards), contents: &Contents{
+			Shards: 1, shards: make([]shardContents, 1),
+			States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition}, progress},
+		}}
+		if shards > 1 {
+			check(t, r.followGroups())
+		}
+		r.followPlaces()
+		for _, e := range []*api.Event{{Stream: "kept", Offset: 1}, {Stream: "trimmed", Offset: 3}} {
+			offset := *r.ends[r.cluster.ShardOf(e.Stream)]
+			*r.sending(0, e) = offset + 1
+		}
+
+		failures := map[string]uint32{}
+		for _, entry := range r.movedStates()[1:] {
+			p, err := groups.ProgressIn(entry)
+			check(t, err)
+			for stream, b := range p.Backlogs {
+				failures[stream] = b.Failures
+			}
+		}
+		if failures["kept"] != 2 || failures["trimmed"] != 0 {
+			t.Errorf("with %d shards, the streams' first events have the failures %v", shards, failures)
+		}
+	}
+}

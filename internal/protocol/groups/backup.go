@@ -64,6 +64,21 @@ func ProgressIn(entry *api.BackupPart_State) (*Progress, error) {
 	return (*Progress)(nil).apply(&c), nil
 }
 
+// KeepFailuresAt drops from an entry the failures of events that are not at those offsets.
+// The stream's next event would otherwise inherit them, and be parked too soon.
+func KeepFailuresAt(entry *api.BackupPart_State, offsets map[record.Offset]bool) {
+	var c Change
+	if codec.Decode(entry.Data, &c) != nil {
+		return // Import refuses it.
+	}
+	for i, b := range c.Backlogs {
+		if !offsets[b.From] {
+			c.Backlogs[i].Failures = 0
+		}
+	}
+	entry.Data = codec.Append(nil, c)
+}
+
 // Import implements machine.Durable. If the backup lacks events that the group had yet to handle, that is a gap.
 // An entry without a beginning adds to the one before it, since a group's progress may not fit one record.
 func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Proposal {
