@@ -65,7 +65,7 @@ func (s *Shard) followRebuild() {
 
 // endChange ends the recovery or the handover of the epoch that next follows.
 func (s *Shard) endChange(next shardmap.Segment) {
-	if r := s.recovery; r != nil && r.decidedAt != 0 && next.Epoch == s.segment.Epoch+1 && next.Start != r.tail.To {
+	if r := s.recovery; r != nil && r.decidedAt != 0 && next.Epoch == s.segment.Epoch+1 && next.PreviousEnd() != r.tail.To {
 		s.log.Count(coverage.RivalClosed)
 	}
 	if r := s.recovery; r != nil {

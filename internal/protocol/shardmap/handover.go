@@ -33,7 +33,7 @@ type Handover struct {
 
 // Close returns the close that records the handover in the epoch store.
 func (h Handover) Close() Close {
-	return Close{Shard: h.Shard, Epoch: h.Next.Epoch - 1, End: h.Next.Start, Sure: h.Next.Start, Replicas: h.Next.Replicas, Reason: h.Next.Reason}
+	return Close{Shard: h.Shard, Epoch: h.Next.Epoch - 1, End: h.Next.PreviousEnd(), Sure: h.Next.PreviousEnd(), Replicas: h.Next.Replicas, Reason: h.Next.Reason}
 }
 
 // TakesPlan reports whether the open epoch has no plan, and its close would skip no epochs or offsets.
@@ -46,14 +46,14 @@ func (m *Map) plan(p Plan) {
 		return
 	}
 	if s := m.Shards[p.Shard]; s.Open().Epoch == p.Epoch && s.TakesPlan() {
-		m.edit(p.Shard).Planned = &Segment{Epoch: p.Epoch + 1, Replicas: p.Replicas, WriterAddr: m.Addr(p.Replicas[0].Node), Reason: p.Reason}
+		m.edit(p.Shard).Planned = &Segment{Epoch: p.Epoch + 1, Replicas: p.Replicas, WriterAddr: m.Addr(p.Replicas[0].Node), Reason: p.Reason, Skipped: m.skipAfter(s.Open())}
 	}
 }
 
-// PlannedFrom returns the planned segment, with its start.
-func (s *Shard) PlannedFrom(start record.Offset) Segment {
+// PlannedFrom returns the planned segment, with the start that it has if the open one ends at an offset.
+func (s *Shard) PlannedFrom(end record.Offset) Segment {
 	next := *s.Planned
-	next.Start = start
+	next.Start = end + next.Skipped
 	return next
 }
 
@@ -62,7 +62,7 @@ func (s *Shard) PlannedFrom(start record.Offset) Segment {
 func (m *Map) openPlanned(h Handover) {
 	s := m.edit(h.Shard)
 	s.Planned = nil
-	m.noteBranch(s, record.Range{From: h.Next.Start, To: h.Next.Start})
+	m.noteBranch(s, record.Range{From: h.Next.PreviousEnd(), To: h.Next.PreviousEnd()})
 	s.Add(h.Next, s.Base())
 }
 

@@ -13,7 +13,7 @@ type Replica struct {
 }
 
 // A Segment is the records of one epoch. It is closed once another follows it,
-// and then ends where that one starts.
+// and then ends at that one's PreviousEnd.
 type Segment struct {
 	Epoch record.Epoch  `cbor:"1,keyasint"`
 	Start record.Offset `cbor:"2,keyasint"`
@@ -22,7 +22,15 @@ type Segment struct {
 	// WriterAddr outlives the writer's membership, for the answers to retries.
 	WriterAddr string `cbor:"4,keyasint"`
 	Reason     Reason `cbor:"6,keyasint,omitempty"`
+	// Skipped is how many offsets just before Start never had records. It needs api.ClusterVersion4: see skips.go.
+	Skipped record.Offset `cbor:"19,keyasint,omitempty"`
 }
+
+// PreviousEnd returns where the segment before this one ends.
+func (s Segment) PreviousEnd() record.Offset { return s.Start - s.Skipped }
+
+// Skip returns the offsets between the two.
+func (s Segment) Skip() record.Range { return record.Range{From: s.PreviousEnd(), To: s.Start} }
 
 // Writer returns the segment's writer, or zero in epoch 0.
 func (s Segment) Writer() Replica {

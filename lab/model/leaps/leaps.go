@@ -2,8 +2,9 @@
 // An operator has vouched for one follower's disk, the other follower is absent, and the writer answers the seal.
 //
 //   - If the word is true, no record that anyone has seen is dropped.
-//   - If the disk is old, the followers may have closed the epoch and given its next offsets to other records.
-//     Unless the writer has restarted, the shard keeps none of the writer's records at those.
+//   - If the disk is old, the followers may have closed the epoch, and begun the next after a skip (shardmap/skips.go).
+//     The shard then keeps no record at an offset of that epoch, so the leap covers them all.
+//   - Unless the writer has restarted, the shard keeps none of the records that such a close had dropped.
 //
 // Followers learn of commits only from the writer and the map, so the writer's commit point stands for all that was seen.
 // When a shard leaps, and where it lands, is in landing.go.
@@ -15,7 +16,11 @@ import (
 	"github.com/harborline/tideline/lab/model"
 )
 
-const records = 3
+const (
+	records = 5
+	// skip is how many offsets lie between two epochs. The writer stores fewer than so many beyond its commit point.
+	skip = 3
+)
 
 type state struct {
 	// The writer has numbered and synced the records below tail. A restart forgets commit, but not what clients have seen.
@@ -26,11 +31,11 @@ type state struct {
 	// answer is the commit point in the writer's answer to the seal, and fromWriter says that it had not restarted by then.
 	sealed, fromWriter bool
 	answer             uint8
-	// reusedFrom is the end in a close that the old disk has forgotten.
-	forgotten  bool
-	reusedFrom uint8
-	closed     bool
-	end        uint8
+	// forgottenEnd is the end in a close that the old disk has forgotten, and resumedAt is where the next epoch began.
+	forgotten               bool
+	forgottenEnd, resumedAt uint8
+	closed                  bool
+	end                     uint8
 }
 
 // A flaw breaks one rule on purpose.
@@ -41,14 +46,18 @@ const (
 	tailIsKept
 	restartedWriterIsBelieved
 	sealedWriterCommits
+	nothingIsSkipped
+	writerIsUnbounded
 )
 
 // Searches has those of the real rules, and one for each flaw.
 var Searches = []model.Search{
-	none.search("three-records"),
+	none.search("five-records"),
 	tailIsKept.search("flaw/the-tail-is-kept"),
 	restartedWriterIsBelieved.search("flaw/a-restarted-writer-is-believed"),
 	sealedWriterCommits.search("flaw/a-sealed-writer-commits"),
+	nothingIsSkipped.search("flaw/nothing-is-skipped"),
+	writerIsUnbounded.search("flaw/the-writer-is-unbounded"),
 	soundLanding.search("snapshots"),
 	coldStartGoesOn.search("flaw/a-cold-start-goes-on"),
 	leadIsForgotten.search("flaw/the-lead-is-forgotten"),
@@ -63,8 +72,10 @@ func check(s state) error {
 	switch {
 	case s.closed && s.end < s.seen:
 		return fmt.Errorf("the epoch ends at %d, and clients have seen %d records", s.end, s.seen)
-	case s.closed && s.forgotten && s.fromWriter && s.end > s.reusedFrom:
-		return fmt.Errorf("offset %d is given twice", s.reusedFrom)
+	case s.closed && s.forgotten && s.end > s.resumedAt:
+		return fmt.Errorf("offset %d is given twice", s.resumedAt)
+	case s.closed && s.forgotten && s.fromWriter && s.end > s.forgottenEnd:
+		return fmt.Errorf("record %d is kept, though its writer knows that nobody has seen it", s.forgottenEnd)
 	}
 	return nil
 }
@@ -76,8 +87,13 @@ func (f flaw) next(s state, steps *model.Steps[state]) {
 		steps.Add(next, "the writer restarts")
 	}
 	if next := s; !s.forgotten && !s.closed {
-		next.forgotten, next.reusedFrom = true, max(s.synced[0], s.synced[1])
-		steps.Add(next, "the followers go on from %d, which the old disk will forget", next.reusedFrom)
+		next.forgotten = true
+		next.forgottenEnd = max(s.synced[0], s.synced[1])
+		next.resumedAt = next.forgottenEnd + skip
+		if f == nothingIsSkipped {
+			next.resumedAt = next.forgottenEnd
+		}
+		steps.Add(next, "the followers go on from %d, which the old disk will forget", next.resumedAt)
 	}
 	if next := s; !s.sealed {
 		next.sealed, next.fromWriter, next.answer = true, !s.restarted, s.commit
@@ -93,7 +109,8 @@ func (f flaw) next(s state, steps *model.Steps[state]) {
 }
 
 func (f flaw) replicate(s state, steps *model.Steps[state]) {
-	if next := s; !s.restarted && !s.sealed && s.tail < records {
+	hasRoom := s.tail+1 < s.commit+skip || f == writerIsUnbounded
+	if next := s; !s.restarted && !s.sealed && s.tail < records && hasRoom {
 		next.tail++
 		steps.Add(next, "the writer numbers record %d", s.tail)
 	}
