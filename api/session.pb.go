@@ -4966,7 +4966,10 @@ type ShardStatus struct {
 	// Below this offset, only the archive need have the records.
 	Evicted uint64 `protobuf:"varint,230,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	// The offsets that leaps have skipped, oldest first. They have no records.
-	Skipped       []*Loss `protobuf:"bytes,290,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped []*Loss `protobuf:"bytes,290,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// This node has synced every write to the shard that was acknowledged over so long ago. Only a home
+	// says that, and only once it has been confirmed since the node started.
+	BehindMs      *uint64 `protobuf:"varint,480,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5083,6 +5086,13 @@ func (x *ShardStatus) GetSkipped() []*Loss {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetBehindMs() uint64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
 }
 
 type SegmentStatus struct {
@@ -5896,7 +5906,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\fprobation_ms\x18\n" +
 	" \x01(\x04R\vprobationMs\x12\x1f\n" +
 	"\vvoted_until\x18\x1d \x01(\x04R\n" +
-	"votedUntil\"\xfc\x02\n" +
+	"votedUntil\"\xad\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +
@@ -5909,7 +5919,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\tshortened\x18\x82\x01 \x01(\bR\tshortened\x12\"\n" +
 	"\fpacked_bytes\x18\x8c\x01 \x01(\x04R\vpackedBytes\x12\x19\n" +
 	"\aevicted\x18\xe6\x01 \x01(\x04R\aevicted\x12,\n" +
-	"\askipped\x18\xa2\x02 \x03(\v2\x11.tideline.v1.LossR\askipped\"o\n" +
+	"\askipped\x18\xa2\x02 \x03(\v2\x11.tideline.v1.LossR\askipped\x12!\n" +
+	"\tbehind_ms\x18\xe0\x03 \x01(\x04H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_ms\"o\n" +
 	"\rSegmentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
@@ -6136,6 +6149,7 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

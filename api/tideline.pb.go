@@ -3627,8 +3627,10 @@ type StatusResponse struct {
 	History string `protobuf:"bytes,200,opt,name=history,proto3" json:"history,omitempty"`
 	// Which formats the nodes may write. `tideline upgrade finish` raises it.
 	ClusterVersion uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By name. Empty if the nodes have no zones.
+	Zones         []*ZoneSummary `protobuf:"bytes,480,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -3780,6 +3782,67 @@ func (x *StatusResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetZones() []*ZoneSummary {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The zone's nodes have synced every write to a shard that was acknowledged over so long ago. Absent while
+	// that is unknown for some shard: its home there is silent or has just started, or it has none there.
+	BehindMs      *uint64 `protobuf:"varint,2,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneSummary) Reset() {
+	*x = ZoneSummary{}
+	mi := &file_api_tideline_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneSummary) ProtoMessage() {}
+
+func (x *ZoneSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneSummary.ProtoReflect.Descriptor instead.
+func (*ZoneSummary) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ZoneSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneSummary) GetBehindMs() uint64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as "disk_full". docs/monitoring.md lists the kinds, and more may be added.
@@ -3793,7 +3856,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3868,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3881,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Problem) GetKind() string {
@@ -3854,7 +3917,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3929,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3942,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HotStream) GetStream() string {
@@ -3917,7 +3980,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +3992,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4005,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4002,7 +4065,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4077,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4090,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4101,7 +4164,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4176,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4189,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4221,7 +4284,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4296,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4309,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -4462,7 +4525,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4537,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4550,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -4515,7 +4578,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4590,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4603,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -4664,7 +4727,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +4739,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +4752,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Group) GetGroup() string {
@@ -4742,7 +4805,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4817,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4830,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 type ConsumeRequest struct {
@@ -4800,7 +4863,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4875,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +4888,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -4938,7 +5001,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5013,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5026,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Batch) GetMember() string {
@@ -5046,7 +5109,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5121,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5134,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5119,7 +5182,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5194,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5207,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5167,7 +5230,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5242,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5255,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -5245,7 +5308,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5320,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5333,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -5293,7 +5356,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5368,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5381,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -5379,7 +5442,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5454,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +5467,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -5485,7 +5548,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5560,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +5573,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -5564,7 +5627,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +5639,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +5652,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -5636,7 +5699,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5711,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5724,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -5689,7 +5752,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5764,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5777,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -5764,7 +5827,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +5839,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +5852,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -5822,7 +5885,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5897,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +5910,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -5870,7 +5933,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +5945,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +5958,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -5935,7 +5998,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6010,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6023,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6054,7 +6117,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6129,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6142,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6126,7 +6189,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6138,7 +6201,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6151,7 +6214,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6172,7 +6235,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6247,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6260,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -6230,7 +6293,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6242,7 +6305,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6255,7 +6318,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Value) GetKey() string {
@@ -6302,7 +6365,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6377,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6390,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -6366,7 +6429,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6378,7 +6441,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6391,7 +6454,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -6514,7 +6577,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +6589,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +6602,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -6647,7 +6710,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6659,7 +6722,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6672,7 +6735,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 type NamespacesRequest struct {
@@ -6685,7 +6748,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6697,7 +6760,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6710,7 +6773,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -6732,7 +6795,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6807,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +6820,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -6804,7 +6867,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +6879,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +6892,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -6930,7 +6993,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6942,7 +7005,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6955,7 +7018,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7006,7 +7069,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7018,7 +7081,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7031,7 +7094,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -7098,7 +7161,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7110,7 +7173,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7123,7 +7186,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -7173,7 +7236,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7185,7 +7248,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7198,7 +7261,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -7260,7 +7323,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7335,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7348,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -7393,7 +7456,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7468,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7481,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -7473,7 +7536,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7485,7 +7548,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7498,7 +7561,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -7575,7 +7638,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7587,7 +7650,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7600,7 +7663,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -7642,7 +7705,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7654,7 +7717,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7667,7 +7730,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -7700,7 +7763,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7712,7 +7775,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7725,7 +7788,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -7773,7 +7836,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7785,7 +7848,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7798,7 +7861,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -8118,7 +8181,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06unsure\x18\x15 \x01(\bR\x06unsure\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xbb\x05\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xec\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -8142,7 +8205,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\x12(\n" +
-	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\"M\n" +
+	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x12/\n" +
+	"\x05zones\x18\xe0\x03 \x03(\v2\x18.tideline.v1.ZoneSummaryR\x05zones\"Q\n" +
+	"\vZoneSummary\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\tbehind_ms\x18\x02 \x01(\x04H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_ms\"M\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x12\n" +
@@ -8572,7 +8641,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -8615,63 +8684,64 @@ var file_api_tideline_proto_goTypes = []any{
 	(*LoadCursorResponse)(nil),          // 38: tideline.v1.LoadCursorResponse
 	(*StatusRequest)(nil),               // 39: tideline.v1.StatusRequest
 	(*StatusResponse)(nil),              // 40: tideline.v1.StatusResponse
-	(*Problem)(nil),                     // 41: tideline.v1.Problem
-	(*HotStream)(nil),                   // 42: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 43: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 44: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 45: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 46: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),               // 47: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 48: tideline.v1.BackupPart
-	(*Group)(nil),                       // 49: tideline.v1.Group
-	(*GroupChanged)(nil),                // 50: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 51: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 52: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 53: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 54: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 55: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 56: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 57: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 58: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 59: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 60: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 61: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 62: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 63: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 64: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 65: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 66: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 67: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 68: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 69: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 70: tideline.v1.Value
-	(*Values)(nil),                      // 71: tideline.v1.Values
-	(*Namespace)(nil),                   // 72: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 73: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 74: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 75: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 76: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 77: tideline.v1.ArchiveStatus
-	nil,                                 // 78: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                 // 79: tideline.v1.Event.HeadersEntry
-	nil,                                 // 80: tideline.v1.Registration.MetaEntry
-	nil,                                 // 81: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 82: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 83: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 84: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 85: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 86: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 87: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 88: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 89: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 90: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 91: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 92: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 93: tideline.v1.LockQueue.Holder
+	(*ZoneSummary)(nil),                 // 41: tideline.v1.ZoneSummary
+	(*Problem)(nil),                     // 42: tideline.v1.Problem
+	(*HotStream)(nil),                   // 43: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 44: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 45: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 46: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 47: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),               // 48: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 49: tideline.v1.BackupPart
+	(*Group)(nil),                       // 50: tideline.v1.Group
+	(*GroupChanged)(nil),                // 51: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 52: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 53: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 54: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 55: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 56: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 57: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 58: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 59: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 60: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 61: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 62: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 63: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 64: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 65: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 66: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 67: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 68: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 69: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 70: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 71: tideline.v1.Value
+	(*Values)(nil),                      // 72: tideline.v1.Values
+	(*Namespace)(nil),                   // 73: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 74: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 75: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 76: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 77: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 78: tideline.v1.ArchiveStatus
+	nil,                                 // 79: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                 // 80: tideline.v1.Event.HeadersEntry
+	nil,                                 // 81: tideline.v1.Registration.MetaEntry
+	nil,                                 // 82: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 83: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 84: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 85: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 86: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 87: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 88: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 89: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 90: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 91: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 92: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 93: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 94: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	78,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	79,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	25,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -8684,152 +8754,153 @@ var file_api_tideline_proto_depIdxs = []int32{
 	1,   // 11: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	25,  // 12: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	25,  // 13: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	79,  // 14: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	70,  // 15: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	80,  // 16: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	80,  // 14: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	71,  // 15: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	81,  // 16: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
 	25,  // 17: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
 	10,  // 18: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
 	30,  // 19: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
 	25,  // 20: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	81,  // 21: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	82,  // 21: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
 	23,  // 22: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
 	25,  // 23: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
 	3,   // 24: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	46,  // 25: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	41,  // 26: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	42,  // 27: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	72,  // 28: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	43,  // 29: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	44,  // 30: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	58,  // 31: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	45,  // 32: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	82,  // 33: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	77,  // 34: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	83,  // 35: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	84,  // 36: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	87,  // 37: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	89,  // 38: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 39: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	85,  // 40: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	90,  // 41: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	24,  // 42: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	92,  // 43: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	57,  // 44: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	58,  // 45: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	59,  // 46: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	93,  // 47: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 48: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 49: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	70,  // 50: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 51: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 52: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	72,  // 53: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	72,  // 54: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	86,  // 55: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	24,  // 56: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	88,  // 57: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 58: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 59: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 60: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	72,  // 61: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	91,  // 62: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 63: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 64: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 65: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 66: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 67: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 68: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 69: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	22,  // 70: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	26,  // 71: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	30,  // 72: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	32,  // 73: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	32,  // 74: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	33,  // 75: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	30,  // 76: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	28,  // 77: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	29,  // 78: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	34,  // 79: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	34,  // 80: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	36,  // 81: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	37,  // 82: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 83: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 84: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 85: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 86: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	73,  // 87: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	75,  // 88: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	39,  // 89: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	47,  // 90: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	51,  // 91: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	53,  // 92: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	55,  // 93: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	49,  // 94: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	49,  // 95: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	49,  // 96: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	49,  // 97: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	60,  // 98: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	60,  // 99: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	60,  // 100: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	62,  // 101: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	62,  // 102: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	64,  // 103: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	64,  // 104: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	66,  // 105: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	67,  // 106: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	68,  // 107: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	69,  // 108: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 109: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 110: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 111: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 112: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 113: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 114: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 115: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	24,  // 116: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	27,  // 117: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	31,  // 118: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 119: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 120: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 121: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 122: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 123: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 124: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	35,  // 125: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	35,  // 126: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 127: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	38,  // 128: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 129: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 130: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 131: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 132: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	74,  // 133: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	76,  // 134: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	40,  // 135: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	48,  // 136: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	52,  // 137: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	54,  // 138: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	56,  // 139: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	50,  // 140: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 141: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 142: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 143: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 144: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	61,  // 145: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	61,  // 146: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	63,  // 147: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 148: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	65,  // 149: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	65,  // 150: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 151: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 152: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	70,  // 153: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	71,  // 154: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	109, // [109:155] is the sub-list for method output_type
-	63,  // [63:109] is the sub-list for method input_type
-	63,  // [63:63] is the sub-list for extension type_name
-	63,  // [63:63] is the sub-list for extension extendee
-	0,   // [0:63] is the sub-list for field type_name
+	47,  // 25: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	42,  // 26: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	43,  // 27: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	73,  // 28: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	44,  // 29: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	45,  // 30: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	41,  // 31: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
+	59,  // 32: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	46,  // 33: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	83,  // 34: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	78,  // 35: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	84,  // 36: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	85,  // 37: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	88,  // 38: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	90,  // 39: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 40: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	86,  // 41: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	91,  // 42: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	24,  // 43: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	93,  // 44: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	58,  // 45: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	59,  // 46: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	60,  // 47: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	94,  // 48: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 49: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 50: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	71,  // 51: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 52: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 53: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	73,  // 54: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	73,  // 55: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	87,  // 56: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	24,  // 57: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	89,  // 58: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	89,  // 59: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	89,  // 60: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	89,  // 61: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	73,  // 62: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	92,  // 63: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 64: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 65: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 66: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 67: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 68: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 69: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 70: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	22,  // 71: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	26,  // 72: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	30,  // 73: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	32,  // 74: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	32,  // 75: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	33,  // 76: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	30,  // 77: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	28,  // 78: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	29,  // 79: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	34,  // 80: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	34,  // 81: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	36,  // 82: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	37,  // 83: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 84: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 85: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 86: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 87: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	74,  // 88: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	76,  // 89: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	39,  // 90: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	48,  // 91: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	52,  // 92: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	54,  // 93: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	56,  // 94: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	50,  // 95: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	50,  // 96: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	50,  // 97: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	50,  // 98: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	61,  // 99: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	61,  // 100: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	61,  // 101: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	63,  // 102: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	63,  // 103: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	65,  // 104: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	65,  // 105: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	67,  // 106: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	68,  // 107: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	69,  // 108: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	70,  // 109: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10,  // 110: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 111: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 112: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 113: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 114: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 115: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 116: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	24,  // 117: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	27,  // 118: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	31,  // 119: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 120: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 121: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 122: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 123: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 124: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 125: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	35,  // 126: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	35,  // 127: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 128: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	38,  // 129: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 130: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 131: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 132: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 133: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	75,  // 134: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	77,  // 135: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	40,  // 136: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	49,  // 137: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	53,  // 138: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	55,  // 139: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	57,  // 140: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	51,  // 141: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	51,  // 142: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	51,  // 143: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	51,  // 144: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 145: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	62,  // 146: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	62,  // 147: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	64,  // 148: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 149: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	66,  // 150: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	66,  // 151: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 152: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 153: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	71,  // 154: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	72,  // 155: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	110, // [110:156] is the sub-list for method output_type
+	64,  // [64:110] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -8866,7 +8937,8 @@ func file_api_tideline_proto_init() {
 		(*DiscoverRequest_Prefix)(nil),
 	}
 	file_api_tideline_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[46].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -8874,31 +8946,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[72].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[83].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   92,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards are in too few zones, and the loss of one could stop them. Bring back or add a node in the zone that is left out."
 
+      - alert: TidelineCopyBehind
+        expr: tideline_behind_seconds > 30
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} may lack over 30 s of writes, which a recovery from its zone alone would lose. See tideline status."
+
       - alert: TidelineShortOfVoters
         expr: max by (job) (tideline_voters > 0) < 3 or max by (job) (tideline_voters_short_of_zones) == 1
         for: 5m

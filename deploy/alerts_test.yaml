@@ -23,6 +23,18 @@ tests:
           - exp_labels: {severity: critical, job: tideline}
             exp_annotations: {summary: Some shards take no writes. `tideline status` says what they wait for.}
 
+  - name: a copy that is unknown after a restart is quiet, and one that stays behind is not
+    interval: 1m
+    input_series:
+      - {series: 'tideline_behind_seconds{job="tideline", instance="a"}', values: 1 Inf Inf 1x12}
+      - {series: 'tideline_behind_seconds{job="tideline", instance="b"}', values: 1+60x15}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: TidelineCopyBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, instance: b}
+            exp_annotations: {summary: "b may lack over 30 s of writes, which a recovery from its zone alone would lose. See tideline status."}
+
   - name: a long repair is quiet for as long as it makes progress
     interval: 1m
     input_series:

@@ -65,6 +65,22 @@ func (op *Operator) Recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	}
 }
 
+// CheckRecovery returns the answers of the nodes that Recover would go on from, or why it would refuse. It changes nothing.
+func (op *Operator) CheckRecovery(ctx context.Context, o RecoverOptions) (survivors client.Status, err error) {
+	status, err := op.calls.StatusWithJoinLists(ctx)
+	if err != nil {
+		return survivors, err
+	}
+	order, _, err := planRecovery(status, o)
+	if err != nil {
+		return survivors, err
+	}
+	survivors.Nodes = slices.DeleteFunc(status.Nodes, func(n *api.NodeStatus) bool {
+		return !slices.ContainsFunc(order.Nodes, func(p *api.Order_Party) bool { return p.Address == n.Address })
+	})
+	return survivors, nil
+}
+
 var errLocksMayBeHeld = errors.New("a lock that is about to be lost may still be held")
 
 // outwaitLocks returns once every holder has stopped whose lock can no longer be renewed, if its TTL is at most ttl.

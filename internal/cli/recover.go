@@ -14,6 +14,7 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var options operator.RecoverOptions
+	var dryRun bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "recover --lost NODE,...",
 		Short: "Go on without a quorum that is gone for good, as a new history",
@@ -24,6 +25,7 @@ don't name there too. Empty nodes can then join, at any address.
 
 It gives up whatever only the lost disks had, acknowledged writes included. So first put
 back any disk that you still have, and see 'tideline vouch' if one machine is missing.
+--dry-run says how recent the surviving copies are, and which steps follow.
 
 No node can know that the lost ones are not just cut off, or that its own disk is not an
 old copy from before other members joined. If you are wrong, the cluster splits in two,
@@ -44,17 +46,24 @@ The lost disks may have granted a lock whose holder still runs. Give the longest
 any lock or group member as --lock-ttl, and the command first waits that long. Without it,
 shards that lose records grant none for 24 h, or until 'tideline confirm-recovery --lock-ttl'.
 
-The map may lack a revocation, so every token is revoked. To make them again, first note
-'tideline token list --unconfirmed'. In a cluster with tokens, it takes --certs.
+The map may lack a revocation, so every token is revoked. First save
+'tideline token list --unconfirmed --json' in a file, for 'tideline token create --from'.
+In a cluster with tokens, it takes --certs.
 
 If voters have lost only their Raft logs, leave --lost out, and keep them running.`,
 		Example: `  tideline recover --addr 10.0.0.1:7400 --lost 10.0.0.2:7400,10.0.0.3:7400`,
 		Args:    arguments(0, 0),
-	}, func(ctx context.Context, in invocation) error { return runRecover(ctx, in, options) })
+	}, func(ctx context.Context, in invocation) error {
+		if dryRun {
+			return previewRecovery(ctx, in, options)
+		}
+		return runRecover(ctx, in, options)
+	})
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what would be lost and which steps follow, and change nothing")
 	cmd.Flags().StringSliceVar(&options.Lost, "lost", nil, "give up the disks of the members at `NODE,...`")
 	addAboveFlag(cmd, &options.Above)
 	addLockTTLFlag(cmd, &options.LockTTL)
-	withoutEnv(cmd, "lost")
+	withoutEnv(cmd, "lost", "dry-run")
 	return cmd
 }
 
@@ -96,6 +105,10 @@ func noteDoubts(in invocation, lockTTL time.Duration) {
 }
 
 func runRecover(ctx context.Context, in invocation, options operator.RecoverOptions) (err error) {
+	// A refusal is left to Recover, which waits for nodes that have only just stopped or started.
+	if p, err := foresee(ctx, in, options); err == nil {
+		in.out.note("%s", p.losses())
+	}
 	if options.LockTTL, err = announceLockWait(in, options.LockTTL); err != nil {
 		return err
 	}
@@ -119,7 +132,7 @@ func runRecover(ctx context.Context, in invocation, options operator.RecoverOpti
 	ctx, cancel := context.WithTimeout(ctx, servingPatience)
 	defer cancel()
 	if err := awaitServing(ctx, in); err != nil {
-		in.out.note("So far, %v.", err)
+		in.out.note("So far, %v. `tideline status` says what the others wait for, such as `tideline accept-loss`.", err)
 	} else {
 		in.out.note("Every shard serves. Look at `tideline status`, which lists any older records that only the lost disks had.")
 	}

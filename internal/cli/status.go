@@ -137,6 +137,15 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		findings = append(findings, map[string]string{"kind": p.Kind, "severity": p.Severity, "text": p.Text})
 	}
 	object["findings"] = findings
+	zones := []map[string]any{}
+	for _, z := range s.Zones {
+		zone := map[string]any{"name": z.Name}
+		if z.BehindMs != nil {
+			zone["behind_ms"] = *z.BehindMs
+		}
+		zones = append(zones, zone)
+	}
+	object["zones"] = zones
 	if shards != nil {
 		object["shard_list"] = shards
 	}
@@ -173,6 +182,9 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 		}
 	}
 
+	if len(s.Zones) > 1 {
+		fmt.Fprintf(out.stdout, "\nEach zone's own copy is behind by at most: %s\n", zoneLags(s.Zones))
+	}
 	// This is no problem, or a cluster that lives at its limit could never pass --check.
 	if s.ShardsShortened > 0 {
 		fmt.Fprintf(out.stdout, "\n--max-bytes has shortened the retention of %d of %d shards: their oldest events were dropped early.\n", s.ShardsShortened, s.Shards)
@@ -203,6 +215,17 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 	}
 	_, err := fmt.Fprintf(out.stdout, "\n%s\n", verdict)
 	return err
+}
+
+func zoneLags(zones []*api.ZoneSummary) string {
+	lags := make([]string, len(zones))
+	for i, z := range zones {
+		lags[i] = z.Name + " unknown"
+		if z.BehindMs != nil {
+			lags[i] = fmt.Sprintf("%s %v", z.Name, time.Duration((*z.BehindMs+99)/100)*100*time.Millisecond)
+		}
+	}
+	return strings.Join(lags, ", ")
 }
 
 func defaultRetention(s *api.StatusResponse) any {

@@ -35,19 +35,34 @@ use --certs with any node's directory instead.`,
 func newTokenCreateCommand() *cobra.Command {
 	var rights client.Rights
 	var options client.TokenOptions
+	var from string
 	cmd := clientCommand(&cobra.Command{
-		Use:   "create NAME",
+		Use:   "create (NAME | --from FILE)",
 		Short: "Make a token, and print it this once",
 		Long: `Make a token, and print it this once: the cluster keeps only its hash.
 
 Each right is over the streams, services and saved cursors whose names start with
-PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
+PREFIX, which may be followed by '*'. By itself, '*' is every name.
+
+--from makes a token for each line that 'tideline token list --json' has printed, with that
+name, those rights and that end, as after 'tideline recover'. Each has a new secret, and
+is made by you, so it has a budget of its own. Those that have ended, or whose name is
+taken, are passed over, so you can repeat a run that was cut short.`,
 		Example: `  tideline token create root --admin '*' --certs pki/10.0.0.1
   tideline token create billing --read orders/ --read billing/ --write billing/ --expires 90d
-  tideline token create prometheus --monitor`,
-		Args: arguments(1, 1),
+  tideline token create prometheus --monitor
+  tideline token create --from tokens.json --certs pki/10.0.0.1 --json > new-tokens.json`,
+		Args: arguments(0, 1),
 	}, func(ctx context.Context, in invocation) error {
-		if len(rights.Read)+len(rights.Write)+len(rights.Admin) == 0 && !rights.Monitor {
+		hasRights := len(rights.Read)+len(rights.Write)+len(rights.Admin) > 0 || rights.Monitor
+		switch {
+		case from != "" && (len(in.args) > 0 || hasRights || in.Flags().Changed("expires")):
+			return usagef("--from takes each token's name, rights and end from its file, so give none of those")
+		case from != "":
+			return createTokensFrom(ctx, in, from)
+		case len(in.args) == 0:
+			return usagef("give the token's NAME, or --from")
+		case !hasRights:
 			return usagef("give --read, --write or --admin a prefix, or '*' for every name, or give --monitor")
 		}
 		if in.Flags().Changed("expires") && options.ExpiresAfter < time.Second {
@@ -67,7 +82,8 @@ PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
 	cmd.Flags().BoolVar(&rights.Monitor, "monitor", false, "see the status, the metrics, top and the namespaces")
 	// For what this gains and when to use it, see client.TokenOptions.
 	cmd.Flags().DurationVar(&options.ExpiresAfter, "expires", 0, "end the token after so long, and no later than the one that makes it (default: never)")
-	withoutEnv(cmd, "read", "write", "admin", "monitor", "expires")
+	cmd.Flags().StringVar(&from, "from", "", "make again each token that is listed in `FILE`")
+	withoutEnv(cmd, "read", "write", "admin", "monitor", "expires", "from")
 	return cmd
 }
 

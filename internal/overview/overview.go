@@ -36,6 +36,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 		ClusterVersion: newest.ClusterVersion,
 		Shards:         uint32(len(shards)),
 		Nodes:          summarizeNodes(s),
+		Zones:          summarizeZones(s),
 	}
 	if newest.Cluster != 0 {
 		summary.Cluster = fmt.Sprintf("%016x", newest.Cluster)

@@ -85,6 +85,8 @@ type Progress struct {
 	// Serving is set on the writer, whose next record gets the offset Next.
 	Serving bool
 	Next    record.Offset
+	// FreshAt is a time by which every write that was acknowledged is below Applied, or 0.
+	FreshAt time.Duration
 }
 
 // A History holds the history of all shards, as one node sees it.
@@ -120,6 +122,7 @@ type Shard struct {
 	segment   shardmap.Segment
 	index     EpochIndex
 	inventory inventory
+	currency  currency
 	// inRepair is set while the shard is in repair's plan, or has a step under way.
 	inRepair  bool
 	archiver  shardArchiver

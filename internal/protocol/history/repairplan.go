@@ -81,7 +81,11 @@ func (h *History) planRepair(now time.Duration) {
 		if s.inRepair || !s.HasRoomToRepair(usage) {
 			continue
 		}
-		if gaps, _ := s.gaps(); len(gaps) > 0 {
+		gaps, more := s.gaps()
+		if len(gaps) == 0 && !more {
+			s.noteWhole()
+		}
+		if len(gaps) > 0 {
 			// The gaps are no newer than the record that follows them.
 			next := gaps[len(gaps)-1].To
 			epoch, _, _ := s.locate(next)

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
@@ -70,6 +71,9 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status.Shortened, status.PackedBytes = s.Info().Shortened, s.set.host.Disk.PackedBytes(s.ID)
 	for _, leap := range s.Info().Leaps {
 		status.Skipped = append(status.Skipped, &api.Loss{From: uint64(leap.Offsets.From), To: uint64(leap.Offsets.To)})
+	}
+	if behind, known := s.History.Behind(); known {
+		status.BehindMs = new(uint64((behind + time.Millisecond - 1).Milliseconds()))
 	}
 	if s.IsWriter() {
 		status.Serving = s.Serving() && s.HasFollower()

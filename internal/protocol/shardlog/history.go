@@ -11,7 +11,10 @@ import (
 type replica struct{ *Shard }
 
 func (s replica) Progress() history.Progress {
-	return history.Progress{IsReplica: s.isReplica, Ready: s.Ready(), Synced: s.synced, Commit: s.commit, Applied: s.state.applied, Serving: s.Serving(), Next: s.Next()}
+	return history.Progress{
+		IsReplica: s.isReplica, Ready: s.Ready(), Synced: s.synced, Commit: s.commit, Applied: s.state.applied,
+		Serving: s.Serving(), Next: s.Next(), FreshAt: s.freshness.at,
+	}
 }
 
 func (s replica) Recent(q record.Query) record.Page { return s.window.read(q) }

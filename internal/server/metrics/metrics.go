@@ -169,6 +169,8 @@ func (s scrape) shards(status *api.NodeStatus) {
 			shortOfZones += oneIf(ofZones)
 		}
 	}
+	s.gauge("behind_seconds", "This node has synced every write that was acknowledged over so long ago, of the shards that it is a home of. +Inf while that is unknown.",
+		overview.SecondsBehind(status))
 	s.gauge("shards", "Shards in the cluster.", float64(len(status.Shards)))
 	s.gauge("shards_serving", "Shards for which this node is the writer and can commit.", serving)
 	s.gauge("shards_moving", "Shards that this node writes, but isn't serving during a planned change of epoch.", moving)
