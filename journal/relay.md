@@ -34,7 +34,20 @@ So all work now goes by one twin, and the client leaves it when the routes that 
 | relayed, after | 100 | 0 | 4.2 s |
 | direct | | | 0.4 s |
 
-Those are single runs of 10 s that began with a backlog, and two more at 30,000 a second went the other way (3.2 s before, and 8.8 with only part of the fix). So the churn is less, but **relayed clients still give out sooner than direct ones where CPU is the limit.** The hop costs a fifth more of it, which doesn't explain the gap: with that fix, [five small machines](measurements/five-small-machines.md#the-second-try-at-db4f6bf0) at 70% of the load had a p99 of 8 to 9 s relayed, and under 0.5 s direct. No test shows this.
+Those are single runs of 10 s that began with a backlog, and two more at 30,000 a second went the other way (3.2 s before, and 8.8 with only part of the fix). So the churn was less, but it was not the cause. [Five small machines](measurements/five-small-machines.md#the-second-try-at-db4f6bf0) at 70% of the load still had a p99 of 8 to 9 s relayed, and under 0.5 s direct.
+
+**The cause was that a link between nodes had one client's share of a socket thread.** The forwarding lanes are ordinary connections. A thread that is short of time reads each ready connection once in a pass, stops after one read if its slice is over, and writes in the same way. A pass over hundreds of clients then takes tens of milliseconds, so a link that carried a twentieth of all the traffic moved one buffer in that time. The backlog lay in sockets and in the relay's queue, where no node rationed for it.
+
+Such a link is now `Shared`: every round serves it, out of turn and beyond the slice, with a peer's allowance. The channel's window bounds that work. Each envelope of forwarded writes is also timed in the inbox, where only every sixteenth was, so their wait counts towards rationing.
+
+| `silent.json` at scale 0.22, with `--relay`, five nodes on four cores | calm p50 | calm p99 | longest wait |
+| --- | --- | --- | --- |
+| 0.4.0's forwarder | 1,963 | 6,996 | 8,266 |
+| the relay, before | 411 | 1,494 | 2,135 |
+| the relay, with shared links | 74 | 151 | 696 |
+| direct clients, six runs | 39 to 99 | 121 to 465 | 399 to 1,291 |
+
+Those are in ms, from single runs of 11 s on a shared machine.
 
 ## Figures
 

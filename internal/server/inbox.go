@@ -73,7 +73,7 @@ var limits = [classes]struct{ queued, turn int }{
 // inputOverhead is added to an input's size, so that small ones are bounded too.
 const inputOverhead = 256
 
-// One write in about stampEvery is given its time, which spares the others a look at the clock.
+// One append in about stampEvery is given its time, which spares the others a look at the clock.
 const stampEvery = 16
 
 var classOfLane = [peer.Lanes]class{
@@ -95,7 +95,7 @@ type input struct {
 	weight int
 	// surcharge counts towards a turn's limit as weight does, but takes no room in the queue.
 	surcharge int
-	// queuedAt is set in the class of renewals, and for some writes.
+	// queuedAt is set for renewals, for forwarded writes, and for some appends.
 	queuedAt time.Duration
 	// readAt is when an append was read, if the node takes stamps.
 	readAt time.Duration
@@ -187,7 +187,7 @@ func (b *inbox) offerLocked(c class, in input, size int) bool {
 		}
 		return false
 	}
-	if c == renewals || ((c == appends || c == forwardedWrites) && len(b.queues[c])%stampEvery == stampEvery-1) {
+	if c == renewals || c == forwardedWrites || (c == appends && len(b.queues[c])%stampEvery == stampEvery-1) {
 		in.queuedAt = now()
 	}
 	if c == subscriptions {

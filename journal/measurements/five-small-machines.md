@@ -46,5 +46,5 @@ At the full load the slowest node rations for the whole run, while every machine
 **What follows.**
 
 - Fewer packets were not enough. The protocol thread must do less or be divided, and load must leave a slow machine even when the others are busy.
-- Relayed clients collapse at a load that direct ones carry. The cause is [only partly found](../relay.md). 0.4.0's forwarder was not run beside them, since the bench has `--balancer` only for its own cluster.
+- Relayed clients collapse at a load that direct ones carry. The cause was [found and mended later](../relay.md#what-went-wrong): the relay's links had a single client's share of the socket threads.
 - The run of five minutes with a silent node was not made, since the calm load already fails.

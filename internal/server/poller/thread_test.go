@@ -34,6 +34,36 @@ func TestPeersAreReadInTheFirstRoundOfACrowd(t *testing.T) {
 	eventually(t, "the whole crowd was read", func() bool { return others.Load() == crowd })
 }
 
+// Each client of the crowd uses up a round, and they are all ahead of the shared connection.
+func TestASharedConnectionDoesNotWaitItsTurnInACrowd(t *testing.T) {
+	const crowd, frames, size = 200, 4, 4 << 10
+	slowly := func(count *atomic.Int64) func() {
+		return func() { time.Sleep(socketSlice); count.Add(1) }
+	}
+	var read, written, sharedRead atomic.Int64
+	p, resume := startHeld(t, func() {})
+	for range crowd {
+		client, accepted := socketPair(t)
+		sendFrame(t, client, nil)
+		adopt(t, p, accepted, Options{}, newHooks(slowly(&read))).Send(noted(slowly(&written)), 1)
+	}
+	client, accepted := socketPair(t)
+	for range frames {
+		sendFrame(t, client, make([]byte, size))
+	}
+	readAhead, writtenAhead := make(chan int64, 1), make(chan int64, 1)
+	shared := adopt(t, p, accepted, Options{MaxFrame: size, Shared: true}, newHooks(func() {
+		if sharedRead.Add(1) == frames {
+			readAhead <- read.Load()
+		}
+	}))
+	shared.Send(noted(func() { writtenAhead <- written.Load() }), 1)
+	resume()
+	if r, w := <-readAhead, <-writtenAhead; r > callsPerLook || w > callsPerLook {
+		t.Errorf("it was read after %d of the crowd, and written after %d", r, w)
+	}
+}
+
 func TestARoundStopsReadingOnceCostlyFramesHaveUsedItsTime(t *testing.T) {
 	var read atomic.Int64
 	atTurn := make(chan int64, 1)

@@ -24,6 +24,7 @@ var classOfLane = [peer.Lanes]poller.Class{peer.Control: poller.Control, peer.Re
 // adopt gives conn to the poller.
 func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
 	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Class: classOfLane[lane]}
+	options.Shared = options.Class == poller.Ordinary
 	options.Renewals = lane == peer.ForwardedRenewals
 	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })
 }
