@@ -91,6 +91,8 @@ type Queueing struct {
 	Longest time.Duration
 	// Least is the wait that the pongs of all partners in reach share. Neither jitter nor a slow partner adds much to it.
 	Least time.Duration
+	// ForTurns is how much of such a wait is no queue in the network: a ping waits for a turn at each end.
+	ForTurns time.Duration
 }
 
 // Queueing is as of the last tick.
@@ -112,6 +114,7 @@ func (d *Detector) measureQueueing() (q Queueing) {
 			q.Longest = max(q.Longest, delay)
 		}
 	}
+	q.ForTurns = 2 * d.load.WaitForTurn()
 	if slices.Sort(delays); len(delays) > 0 {
 		q.Own = delays[(len(delays)-1)/2]
 	}

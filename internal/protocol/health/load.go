@@ -46,8 +46,11 @@ func (l *Load) Measure(elapsed, inTurns, queueing time.Duration) {
 // OnLinks returns the part of a ping's delay that waits for a CPU don't explain.
 // A ping and its pong wait for a turn at each end, and a round of the poller before that.
 func (l *Load) OnLinks(queueing time.Duration) time.Duration {
-	return max(queueing-4*max(l.queueing, l.lastQueueing), 0)
+	return max(queueing-4*l.WaitForTurn(), 0)
 }
+
+// WaitForTurn returns how long work has lately waited for a turn.
+func (l *Load) WaitForTurn() time.Duration { return max(l.queueing, l.lastQueueing) }
 
 // MeasureLinks notes how long replication has waited in queues for a step of time.
 func (l *Load) MeasureLinks(step, queueing time.Duration) {
@@ -78,7 +81,7 @@ func (l *Load) Use() float64 { return max(l.use, l.recentUse) }
 // NoteSync takes how long a sync took. One that was much slower than those before counts
 // for less, since a stall of the whole node looks the same.
 func (l *Load) NoteSync(took time.Duration) {
-	took = max(took-2*max(l.queueing, l.lastQueueing), 0) // It waited for a turn at each end.
+	took = max(took-2*l.WaitForTurn(), 0) // It waited for a turn at each end.
 	l.syncing += (min(took, 2*l.syncing+timing.SlowDiskMargin) - l.syncing) / syncWeight
 }
 

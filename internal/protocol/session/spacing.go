@@ -14,8 +14,9 @@ const lagPerSpacingDelay = 2
 
 // TickSpacing measures the delay for the last step of time. A node that is stopping holds nothing back.
 func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
-	delay := max(set.detector.Queueing().Least, set.rationing.writeLag()/lagPerSpacingDelay)
-	set.spacing.Tick(step, delay, set.exchanges.TakePackets()+relayedPackets)
+	queueing := set.detector.Queueing()
+	delays := exchange.Delays{All: max(queueing.Least, set.rationing.writeLag()/lagPerSpacingDelay), ForCPU: queueing.ForTurns}
+	set.spacing.Tick(step, delays, set.exchanges.TakePackets()+relayedPackets)
 	if stopping {
 		set.spacing = exchange.Spacing{}
 	}
