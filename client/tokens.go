@@ -161,7 +161,8 @@ func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next fun
 	defer cancel()
 	// proposed is the serial of the last token that some node may have proposed.
 	proposed, why := uint64(0), ""
-	for nodes := c.nodes(); ; {
+	// A change takes a listing, a proposal and a look at its outcome, so the first pauses are short.
+	for nodes, pause := c.nodes(), time.Millisecond; ; pause = min(2*pause, adminInterval/4) {
 		answers := c.askForTokens(ctx, nodes, request)
 		// Members that were out of reach would make every round take two seconds.
 		if nodes = answers.listers; len(nodes) == 0 || slices.Contains(c.nodes(), nodes[0]) {
@@ -191,7 +192,7 @@ func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next fun
 			}
 		}
 		select {
-		case <-time.After(adminInterval / 4):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			if request.Create == nil {
 				return fmt.Errorf("no node told its tokens (%s): %w", why, ctx.Err())

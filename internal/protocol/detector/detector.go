@@ -60,6 +60,9 @@ type Detector struct {
 	gaps     health.Gaps
 	// This node streams until streamUntil. The rush after the last change in a member's health ends at steadyAt.
 	streamUntil, steadyAt time.Duration
+	// appends counts those that clients have sent since countedAt.
+	appends   int
+	countedAt time.Duration
 	// stallsUntil is how long the last stall of any node makes more of them likely.
 	stallsUntil time.Duration
 	// delay is the length of this node's last late tick, until that is known to have been a stall. It began

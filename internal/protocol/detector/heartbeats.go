@@ -40,7 +40,7 @@ func (d *Detector) Beat(said peer.Health) {
 	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: said, DiskClock: d.host.Disk.Clock()}
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
 	beat.Use, beat.Streaming = float32(d.load.Use()), d.clock < d.streamUntil
-	beat.Filling = d.own.Filling
+	beat.Brisk, beat.Filling = d.isBrisk(), d.own.Filling
 	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
 	// A stop goes to far nodes at once, which would otherwise take seconds to miss the node.
 	toAll := beat.Sequence%farSlowdown == 0 || said.Leaving != d.own.Health.Leaving

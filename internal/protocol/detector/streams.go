@@ -25,15 +25,31 @@ type stream struct {
 	gap time.Duration
 	// timed is set if that gap began while the node was streaming and the cluster was steady.
 	timed bool
-	// slack is how much longer than usual the node has said that this gap may be.
+	// slack is how much longer than usual the node has said that this gap may be. It is negative for a brisk stream.
 	slack time.Duration
 }
+
+// briskRate is the appends a second from which a node's records fill nearly every timing.BriskKeepaliveGap.
+const briskRate = 2000
 
 // NoteAppend says that a client has sent an append, which makes this node stream for a while.
 func (d *Detector) NoteAppend() {
 	if d.Streams {
 		d.streamUntil = d.clock + timing.StreamFor
+		d.appends++
 	}
+}
+
+// isBrisk is called for each heartbeat. Keepalives that seldom have to be sent can be close together, but
+// not where packets or turns are so scarce that records are far apart.
+func (d *Detector) isBrisk() bool {
+	elapsed := d.clock - d.countedAt
+	if elapsed < timing.Sweep {
+		return d.own.Brisk
+	}
+	rate := float64(d.appends) / elapsed.Seconds()
+	d.appends, d.countedAt = 0, d.clock
+	return rate >= briskRate && d.queueing.Least < timing.SpaceAtDelay
 }
 
 // Watch times the gaps in the partners' streams. It is called in every turn, after the
@@ -42,6 +58,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 	// While this node was late it wasn't listening, and that is no fault of the others.
 	step := min(now-d.watchedAt, timing.Tick)
 	d.watchedAt = now
+	ownLateness := d.ownLateness(step)
 	shortest := timing.Forever
 	for _, member := range d.host.Map.Members {
 		if member.ID == d.host.ID() {
@@ -53,7 +70,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		s.stream.timed = s.stream.timed && d.beatsFast(s)
 		if s.stream.arrived {
 			if s.stream.timed {
-				d.gaps.Note(s.stream.gap, s.stream.slack)
+				d.gaps.Note(s.stream.gap-ownLateness, s.stream.slack)
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
 			s.stream = stream{timed: s.beat.Streaming && d.beatsFast(s) && d.clock >= d.steadyAt}
@@ -68,7 +85,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 			continue
 		}
 		timeout := health.LeastGapTimeout
-		if s.stream.gap >= timeout { // Most turns are spared the rest.
+		if s.stream.gap >= timeout+s.stream.slack { // Most turns are spared the rest.
 			timeout = d.gapTimeout(member.ID)
 		}
 		timeout += s.stream.slack
@@ -79,6 +96,25 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		}
 	}
 	return next
+}
+
+// ownLateness returns how much of a step the envelopes that have just arrived may have lain here. That part of a gap
+// could have raised no alarm, so it teaches no patience. A node that only slept would have been woken by the first
+// of them, so it takes two brisk streams to show that it was late.
+func (d *Detector) ownLateness(step time.Duration) time.Duration {
+	if step <= time.Millisecond {
+		return 0
+	}
+	arrived := 0
+	for _, member := range d.host.Map.Members {
+		if s := d.state(member.ID); s.stream.arrived && s.beat.Brisk {
+			arrived++
+		}
+	}
+	if arrived < 2 {
+		return 0
+	}
+	return step - time.Millisecond
 }
 
 // gapTimeout returns the gap in a node's stream after which it is suspected.

@@ -32,6 +32,8 @@ type Heartbeat struct {
 	Far bool `cbor:"6,keyasint,omitempty"`
 	// Streaming promises the receiver a steady stream of envelopes, until a heartbeat says otherwise. See Keepalives.
 	Streaming bool `cbor:"20,keyasint,omitempty"`
+	// Brisk promises shorter gaps in that stream. Release 0.4.0 doesn't know it, and waits longer than it need.
+	Brisk bool `cbor:"80,keyasint,omitempty"`
 	// Slow is the partners whose work the sender finds slow.
 	Slow []Lateness `cbor:"7,keyasint,omitempty"`
 	Ping *Ping      `cbor:"8,keyasint,omitempty"`

@@ -22,8 +22,11 @@ type promise struct {
 // KeepaliveGap returns the longest gap that the heartbeat's sender leaves in its stream.
 func (h *Heartbeat) KeepaliveGap() time.Duration {
 	const nearlyAll = 0.9
-	if h.Use > nearlyAll {
+	switch {
+	case h.Use > nearlyAll:
 		return timing.FullKeepaliveGap
+	case h.Brisk:
+		return timing.BriskKeepaliveGap
 	}
 	return timing.KeepaliveGap
 }

@@ -52,6 +52,8 @@ const (
 	// KeepaliveGap is the longest gap that it leaves in the stream. Keepalives go on for KeepaliveFor after its last heartbeat.
 	KeepaliveGap = 8 * time.Millisecond
 	KeepaliveFor = 300 * time.Millisecond
+	// BriskKeepaliveGap is for a node whose records alone leave few gaps as long, so that it costs few keepalives.
+	BriskKeepaliveGap = 3 * time.Millisecond
 	// FullKeepaliveGap is for a node whose turns take nearly all of its time, where each further message lengthens its queues.
 	FullKeepaliveGap = Suspicion / 2
 	// GapMargin is how much longer than any recent gap one must be to raise an alarm.

@@ -1,9 +1,12 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -15,12 +18,15 @@ func TestAHomeStatesNoTimeBeyondAWriteThatItLacks(t *testing.T) {
 			return far.ResumeDisk
 		},
 		"it lacks a closed epoch's records": func(s *story, far *sim.Node) func() {
-			unsent, unfetched := s.Drop(all(to(far), records)), s.Drop(all(to(far), fetched))
-			s.After(300*time.Millisecond, func() {
-				s.Seal(0)
-				s.After(300*time.Millisecond, unsent.Discard)
-			})
-			return unfetched.Discard
+			hasRecords := func(m sim.Message) bool {
+				return slices.ContainsFunc(m.Fetched, func(f peer.Fetched) bool { return len(f.Page.Entries) > 0 })
+			}
+			s.Isolate(far)
+			s.saveMany(300) // It then takes a checkpoint, and leaves the records to repair.
+			s.closeWithout(far)
+			s.Run(2 * timing.CheckpointAfter)
+			s.Heal()
+			return s.Drop(all(to(far), hasRecords)).Discard
 		},
 		"it is frozen": func(_ *story, far *sim.Node) func() {
 			far.Pause()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -132,4 +133,20 @@ func TestNodesThatAreOnlyLateDoNotHurryShardsBack(t *testing.T) {
 	s.stall(time.Second, 2*time.Second, absent)
 	s.expect(len(*busy) > 0, "no node said that it was busy")
 	atMost(s, "shards that are back after 2 s", len(s.writtenBy(absent)), 0)
+}
+
+// Each writer takes thousands of appends a second.
+func TestABriskWriterIsSuspectedSooner(t *testing.T) {
+	s := beginApart(t, sim.Config{Shards: 3})
+	for shard := range record.ShardID(3) {
+		name, c := s.NameIn(shard), s.NewClient()
+		s.Every(400*time.Microsecond, func() { c.Append(name, c.Unique()) })
+	}
+	s.Run(4 * time.Second)
+
+	paused := s.Now()
+	suspicions := s.overhear(func(m sim.Message) bool { return m.Heartbeat != nil && len(m.Heartbeat.Unheard) > 0 })
+	s.Writer(0).Pause()
+	s.until(func() bool { return len(*suspicions) > 0 })
+	atMost(s, "the first suspicion", s.Now()-paused, 17*time.Millisecond)
 }
