@@ -206,16 +206,20 @@ const (
 func (n *Node) varySpeed() {
 	random := rand.New(rand.NewPCG(n.cluster.config.Seed, uint64(1+n.index)))
 	usual, wander := 1+speedSpread*(2*random.Float64()-1), 0.0
+	n.size = 1
 	kept := 1 - wanderStep.Seconds()/wanderMemory.Seconds()
 	n.speed = usual
 	n.cluster.Every(wanderStep, func() {
 		wander = kept*wander + speedWander*math.Sqrt(1-kept*kept)*random.NormFloat64()
-		n.speed = usual * math.Exp(wander)
+		n.speed = usual * n.size * math.Exp(wander)
 	})
 }
 
 // Speed returns how fast a finite CPU now is, where 1 is the average.
 func (n *Node) Speed() float64 { return n.speed }
+
+// ScaleCPU makes a finite CPU so many times as fast.
+func (n *Node) ScaleCPU(factor float64) { n.size, n.speed = n.size*factor, n.speed*factor }
 
 // Occupy gives a node with a finite CPU one turn that takes about d.
 func (n *Node) Occupy(d time.Duration) {

@@ -57,6 +57,7 @@ type Node struct {
 	index      int
 	zone       string
 	speed      float64 // Of a finite CPU, where 1 is the average.
+	size       float64 // The part of speed that ScaleCPU has set.
 	process    *process
 	identities []shardmap.NodeID
 	// powered machines refuse connections while no process runs. Others are silent.

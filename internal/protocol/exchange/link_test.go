@@ -166,7 +166,7 @@ func TestWhatRaisesTheSpacing(t *testing.T) {
 		"a short one":                {6 * ms, 10 * time.Second, many, 0, ms, 20 * ms},
 		"one late ping":              {80 * ms, 30 * ms, many, 0, 0, 0},
 		"a queue of large packets":   {30 * ms, time.Second, few, 0, 0, 0},
-		"a CPU that is just short":   {10 * ms, 10 * time.Second, many, 20 * ms, 0, 10 * ms},
+		"a CPU that is just short":   {10 * ms, 10 * time.Second, many, 20 * ms, 0, 0},
 		"the rush of a failover":     {40 * ms, 200 * ms, many, 80 * ms, 0, 15 * ms},
 		"a CPU that is very short":   {60 * ms, 3 * time.Second, many, 60 * ms, 60 * ms, timing.LongestSpacing},
 		"a queue beside a short CPU": {50 * ms, 200 * ms, many, 20 * ms, 50 * ms, timing.LongestSpacing},

@@ -45,7 +45,6 @@ func (s *Spacing) Tick(step time.Duration, delays Delays, packets int) {
 	s.packets.Fade(step, timing.PacketMemory)
 	s.packets.Add(packets)
 	excess := delays.All - timing.SpaceAtDelay - s.TurnGap()
-	inNetwork := min(excess, delays.All-delays.ForCPU-s.TurnGap(), timing.LongestExcess)
 	s.standingFor += min(step, timing.Tick) // One long turn is no standing queue.
 	s.lateFor += step
 	if excess <= 0 {
@@ -53,7 +52,9 @@ func (s *Spacing) Tick(step time.Duration, delays Delays, packets int) {
 	}
 	step = min(step, timing.LongestTick)
 	if s.standingFor >= timing.SpaceAfter && s.hasManyPackets() {
-		s.exact += max(scale(inNetwork, step, timing.SpacingRises), scale(min(excess, timing.LongestSpacing), step, timing.SpacingRisesForCPU))
+		inNetwork := min(excess, delays.All-delays.ForCPU-s.TurnGap(), timing.LongestExcess)
+		forCPU := min(delays.All-timing.SpaceAtCPUDelay-s.TurnGap(), timing.LongestSpacing)
+		s.exact += max(scale(inNetwork, step, timing.SpacingRises), scale(forCPU, step, timing.SpacingRisesForCPU), 0)
 	}
 	s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
 	s.exact = min(max(s.exact, 0), timing.LongestSpacing)

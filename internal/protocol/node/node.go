@@ -282,7 +282,7 @@ func (n *Node) Flush() (next time.Duration) {
 	n.flushRelay()
 	n.targets.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
-	next = min(next, cmp.Or(n.sessions.ReleaseAnswers(now), next))
+	n.sessions.ReleaseAnswers(now)
 	next = min(next, cmp.Or(n.host.Bulk.Due(now), next))
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }

@@ -122,7 +122,7 @@ func (set *Set) GrantCredit(now time.Duration) time.Duration {
 		return 0
 	}
 	r.gate.Serve(now)
-	return now + timing.GrantGap
+	return now + max(timing.GrantGap, set.spacing.TurnGap())
 }
 
 // noteAppend counts an append that has arrived, and tells its client if it should have had credit.

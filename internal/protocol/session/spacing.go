@@ -41,8 +41,9 @@ func (set *Set) NotePackets(count int) { set.exchanges.AddPackets(count) }
 // Spacing returns the node's spacing, which only the Set may change.
 func (set *Set) Spacing() *exchange.Spacing { return &set.spacing }
 
-// ReleaseAnswers must follow a turn's last answer. It returns when it must be called again, or 0.
-func (set *Set) ReleaseAnswers(now time.Duration) time.Duration { return set.exchanges.Flush(now) }
+// ReleaseAnswers must follow a turn's last answer. What falls due later waits for the next turn or tick. Among
+// hundreds of links one is always about to be due, and a turn for each would undo the pacing of turns.
+func (set *Set) ReleaseAnswers(now time.Duration) { set.exchanges.Flush(now) }
 
 func (s *Session) joinExchanges() {
 	if conn, ok := s.conn.(exchange.Conn); ok {

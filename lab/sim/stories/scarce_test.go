@@ -37,7 +37,11 @@ func beginThrong(t *testing.T, packetRate int) *throng {
 
 func beginThrongOf(t *testing.T, packetRate int, newClient func(*sim.Cluster) *sim.Client) *throng {
 	t.Helper()
-	s := &throng{story: begin(t, sim.Config{Nodes: throngNodes, Shards: throngShards, PacketRate: packetRate}), rate: throngRate}
+	return joinThrong(begin(t, sim.Config{Nodes: throngNodes, Shards: throngShards, PacketRate: packetRate}), newClient)
+}
+
+func joinThrong(story *story, newClient func(*sim.Cluster) *sim.Client) *throng {
+	s := &throng{story: story, rate: throngRate}
 	for shard := range record.ShardID(throngShards) {
 		s.streams = append(s.streams, s.NameIn(shard))
 	}
@@ -90,6 +94,26 @@ func TestPlentyOfPacketsAddsNoWait(t *testing.T) {
 	_, longest := s.measure(500 * time.Millisecond)
 	s.expect(longest < 5*time.Millisecond, "an append waited %v", longest)
 	s.expectNoSpacing()
+}
+
+// Other work takes half of each node's CPU. A spacing can't give that back.
+func TestACPUThatIsJustShortAddsLittleWait(t *testing.T) {
+	const spell = 40 * time.Millisecond
+	cluster := begin(t, sim.Config{Nodes: throngNodes, Shards: throngShards, FiniteCPU: true})
+	for _, n := range cluster.Nodes {
+		n.ScaleCPU(20)
+		var steal func()
+		steal = func() {
+			n.Occupy(cluster.Between(0, spell))
+			cluster.After(cluster.Between(spell/2, 3*spell/2), steal)
+		}
+		steal()
+	}
+	s := joinThrong(cluster, (*sim.Cluster).NewClient)
+	s.Run(time.Second)
+	s.measure(time.Second)
+	median := s.waits[len(s.waits)/2]
+	s.expect(median < 32*time.Millisecond, "the median wait is %v", median)
 }
 
 func (s *throng) expectNoSpacing() {
