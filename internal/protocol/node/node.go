@@ -240,7 +240,7 @@ func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	var watchAt time.Duration
 	if n.log != nil {
-		n.log.ApplyCommitted()
+		n.log.ApplyCommitted(now)
 		n.shards.WriteCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}

@@ -84,5 +84,5 @@ func (l *Log) tellCommits() {
 
 func (s *Shard) learnCommit(commit record.Offset) {
 	s.commit = max(s.commit, commit)
-	s.applySoon()
+	s.applyInTime()
 }

@@ -5,58 +5,31 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// Applying is over half of a full turn. A shard that nobody watches on this node, as most followers are,
-// applies an event without touching anything that another shard does. So where the host has threads to spare, a turn
-// leaves those shards until its end, and then shares them out. The outcome doesn't depend on their order.
+// A shard that nobody watches on this node, as most followers are, applies an event without touching anything
+// that another shard does. So where the host has threads to spare, a turn shares those shards out.
+// The outcome doesn't depend on their order.
 
-// A thread takes shards until they have recordsPerGroup, so that it can prefetch for them together.
-const recordsPerGroup = 64
-
-// applying has what applySoon has left.
-type applying struct {
-	committed worklist
-	groups    [][]*Shard
-}
-
-// appliesLater reports whether a commit leaves the shard's records to ApplyCommitted.
-func (s *Shard) appliesLater() bool { return s.log.Parallel != nil && s.app.Unwatched() }
-
-// applySoon is applyWindow, by the end of the turn.
-func (s *Shard) applySoon() {
-	if s.appliesLater() {
-		s.log.committed.add(s)
-	} else {
-		s.applyWindow()
-	}
-}
-
-// ApplyCommitted applies what the turn's commits have left. It comes before anything else in a flush.
-func (l *Log) ApplyCommitted() {
-	shards := l.committed.shards
-	if len(shards) == 0 {
-		return
-	}
-	l.groups = l.groups[:0]
-	records, grouped, first := 0, 0, 0
-	for i, s := range shards {
-		records += int(max(min(s.commit, s.window.end()), s.state.applied) - s.state.applied)
-		if records-grouped >= recordsPerGroup || i == len(shards)-1 {
-			l.groups, grouped, first = append(l.groups, shards[first:i+1]), records, i+1
+// foldInParallel applies the leading plain events of those shards that are unwatched.
+func (l *Log) foldInParallel(shards []*Shard) {
+	l.unwatched = l.unwatched[:0]
+	for _, s := range shards {
+		if !s.state.watched {
+			l.unwatched = append(l.unwatched, s)
 		}
 	}
-	l.Parallel(len(l.groups), records, l.applyGroup)
+	records := l.group(l.unwatched)
+	l.Parallel(len(l.groups), records, l.foldGroup)
 	// These answers come before any later record is applied, so that each shard's stay in order.
-	for _, s := range shards {
+	for _, s := range l.unwatched {
 		if w := s.writer; w != nil {
 			w.addPending(l, -w.inFlight.SettleEvents(s.segment.Epoch, s.state.unsettledBelow))
 		}
 		s.state.unsettledBelow = 0
 	}
-	l.committed.drain((*Shard).applyWindow)
 }
 
-// applyGroup may run on any thread, beside other groups. It must change nothing but its own shards.
-func (l *Log) applyGroup(group int, q *prefetch.Queue) {
+// foldGroup may run on any thread, beside other groups. It must change nothing but its own shards.
+func (l *Log) foldGroup(group int, q *prefetch.Queue) {
 	for _, s := range l.groups[group] {
 		prefetch.Visit(q, s, (*Shard).prefetchFolding, 0)
 	}

@@ -22,22 +22,22 @@ const (
 
 // Prefetch prepares for Receive.
 func (l *Log) Prefetch(e *peer.Envelope) {
-	visit := func(id record.ShardID, step func(*Shard, *prefetch.Queue, uint64), offset record.Offset) {
+	visit := func(id record.ShardID, step func(*Shard, *prefetch.Queue, uint64)) {
 		if int(id) < len(l.shards) {
-			prefetch.Visit(&l.prefetches, l.shards[id], step, uint64(offset))
+			prefetch.Visit(&l.prefetches, l.shards[id], step, 0)
 		}
 	}
 	for i := range e.Replicates {
-		visit(e.Replicates[i].Run.Shard, (*Shard).prefetchFollowing, e.Replicates[i].Commit)
+		visit(e.Replicates[i].Run.Shard, (*Shard).prefetchFollowing)
 	}
 	for _, m := range e.Acks {
-		visit(m.At.Shard, (*Shard).prefetchWriter, m.Synced)
+		visit(m.At.Shard, (*Shard).prefetchSyncing)
 	}
 	for _, m := range e.ReadIndexes {
-		visit(m.At.Shard, (*Shard).prefetchParts, 0)
+		visit(m.At.Shard, (*Shard).prefetchParts)
 	}
 	for _, m := range e.ReadIndexAcks {
-		visit(m.ReadIndex.At.Shard, (*Shard).prefetchParts, 0)
+		visit(m.ReadIndex.At.Shard, (*Shard).prefetchParts)
 	}
 	l.prefetches.Run()
 }
@@ -45,8 +45,7 @@ func (l *Log) Prefetch(e *peer.Envelope) {
 // prefetchSynced prepares for the end of a group commit of so many tails.
 func (l *Log) prefetchSynced(tails int) {
 	for i := range tails {
-		stored := l.stored.At(i)
-		prefetch.Visit(&l.prefetches, stored.shard, (*Shard).prefetchWriter, uint64(stored.tail))
+		prefetch.Visit(&l.prefetches, l.stored.At(i).shard, (*Shard).prefetchSyncing, 0)
 	}
 	l.prefetches.Run()
 }
@@ -60,7 +59,7 @@ func (l *Log) prefetchSweep() {
 
 // prefetchNextRecords is for a long run of committed records, of which earlier steps have asked for only the first.
 func (s *Shard) prefetchNextRecords() {
-	s.prefetchRun(&s.log.prefetches, uint64(s.commit), true)
+	s.prefetchApplying(&s.log.prefetches, 0)
 	s.log.prefetches.Run()
 }
 
@@ -89,47 +88,31 @@ func (s *Shard) prefetchParts(q *prefetch.Queue, _ uint64) {
 	s.app.Prefetch(q)
 }
 
-func (s *Shard) prefetchFollowing(q *prefetch.Queue, commit uint64) {
+func (s *Shard) prefetchFollowing(*prefetch.Queue, uint64) {
 	prefetch.Slice(s.segment.Replicas)
 	prefetch.Value(s.window.entries.Vacancy())
-	s.prefetchApplying(q, commit)
 }
 
-// prefetchWriter is for the news that some replica has synced up to an offset.
-func (s *Shard) prefetchWriter(q *prefetch.Queue, synced uint64) {
-	if s.writer == nil {
-		prefetch.Slice(s.segment.Replicas)
-	} else if prefetch.Value(s.writer); record.Offset(synced) > s.commit {
-		prefetch.Later(q, s, (*Shard).prefetchCommitting, synced)
-	}
+// prefetchSyncing is for the news that some replica has synced.
+func (s *Shard) prefetchSyncing(*prefetch.Queue, uint64) {
+	prefetch.Slice(s.segment.Replicas)
+	prefetch.Value(s.writer)
 }
 
-func (s *Shard) prefetchCommitting(q *prefetch.Queue, synced uint64) {
-	furthest := s.synced
-	for i := range s.writer.followers {
-		furthest = max(furthest, s.writer.followers[i].synced)
-	}
-	s.prefetchApplying(q, min(synced, uint64(furthest)))
-}
-
-// prefetchApplying prepares for applying the first records below commit.
-func (s *Shard) prefetchApplying(q *prefetch.Queue, commit uint64) {
-	if !s.appliesLater() {
-		s.prefetchRun(q, commit, true)
-	}
-}
+// prefetchApplying prepares for applying and answering the first records below the commit.
+func (s *Shard) prefetchApplying(q *prefetch.Queue, _ uint64) { s.prefetchRun(q, true) }
 
 func (s *Shard) prefetchFolding(q *prefetch.Queue, _ uint64) {
-	s.prefetchRun(q, uint64(s.commit), false)
+	s.prefetchRun(q, false)
 }
 
 // prefetchRun gives its later steps the number of records.
-func (s *Shard) prefetchRun(q *prefetch.Queue, commit uint64, answers bool) {
+func (s *Shard) prefetchRun(q *prefetch.Queue, answers bool) {
 	from := s.state.applied
-	if record.Offset(commit) <= from || !s.window.has(from) {
+	if s.commit <= from || !s.window.has(from) {
 		return
 	}
-	to := min(record.Offset(commit), s.window.end(), from+prefetchedRecords)
+	to := min(s.commit, s.window.end(), from+prefetchedRecords)
 	first, second := s.window.entries.Parts(int(from-s.window.start), int(to-s.window.start))
 	prefetch.Slice(first)
 	prefetch.Slice(second)

@@ -154,6 +154,7 @@ func (s *Shard) onReadIndexAck(from peer.Sender, c peer.ReadIndexAck) {
 			fresh.claim = claim{c.ReadIndex.Stamp, c.Applied}
 		}
 		s.learnCommit(c.Applied)
+		s.settleFreshness()
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 type state struct {
 	loaded  bool
 	applied record.Offset
+	// watched says that a subscription was live when records were last applied. deferred is set while the shard is in Log.deferred.
+	watched, deferred bool
 	// unsettledBelow is how far foldEvents has come without answering, or 0. It is set only within ApplyCommitted.
 	unsettledBelow record.Offset
 	// latestTime is the latest that any record has, in Unix milliseconds.

@@ -168,6 +168,9 @@ const (
 	LongestLoadWindow  = 64 * ShortestLoadWindow
 )
 
+// ApplyDelay is how long a follower that nobody reads from gathers committed records before it applies them.
+const ApplyDelay = Tick
+
 // Confirming that an epoch is open, for renewals and reads. See shardlog/readindex.go.
 const (
 	// ReadIndexGap is the least time between a node's probes, so that renewals which come close together share one.
