@@ -22,8 +22,22 @@ func Value[T any](p *T) {
 	}
 }
 
+// Span asks for a struct's fields from one up to another. The caller must have compared the struct's pointer with nil,
+// or Go checks it by reading through it, which is the very miss that is to be avoided.
+func Span[A, B any](from *A, to *B) {
+	lines(unsafe.Pointer(from), uintptr(unsafe.Pointer(to))-uintptr(unsafe.Pointer(from)))
+}
+
 // ToWrite asks for the first cache line of *p, and takes it from other cores. An atomic change would otherwise wait for that.
 func ToWrite[T any](p *T) { lineToWrite(unsafe.Pointer(p)) }
+
+// AheadToWrite is ToWrite for where the items will go that are appended to s a little later.
+func AheadToWrite[T any](s []T) {
+	const aheadBytes = 256
+	if ahead := len(s) + aheadBytes/int(unsafe.Sizeof(s[0])); ahead < cap(s) {
+		ToWrite(&s[:ahead+1][ahead])
+	}
+}
 
 // Behind asks for the start of what an interface points to. x may be nil.
 func Behind(x any) {

@@ -2,29 +2,42 @@ package server
 
 import "github.com/harborline/tideline/internal/prefetch"
 
-// This file asks for the memory that appends are about to need. It changes nothing. See package prefetch.
+// This file asks for the memory that requests are about to need. It changes nothing. See package prefetch.
 
-// appendsPerPrefetch is about as many misses as a processor can wait for at once.
-const appendsPerPrefetch = 32
+// inputsPerPrefetch is about as many misses as a processor can wait for at once.
+const inputsPerPrefetch = 32
 
-// prefetchAppends prepares for the appends among the first few inputs.
-func prefetchAppends(q *prefetch.Queue, inputs []input) {
-	for i := range inputs[:min(len(inputs), appendsPerPrefetch)] {
+// prefetchRequests prepares for the clients' requests among the first few inputs.
+func prefetchRequests(q *prefetch.Queue, inputs []input) {
+	for i := range inputs[:min(len(inputs), inputsPerPrefetch)] {
 		in := &inputs[i]
 		in.append.Prefetch()
-		likeLast := i > 0 && in.session == inputs[i-1].session && in.append.Shard == inputs[i-1].append.Shard
-		if in.append.Encoded != nil && !likeLast {
+		likeLast := in.request == nil && i > 0 && in.session == inputs[i-1].session && in.append.Shard == inputs[i-1].append.Shard
+		if in.session != nil && !likeLast {
 			prefetch.Value(in.session)
-			prefetch.Later(q, in, (*input).prefetchSession, 0)
+			prefetch.Value(in.request)
+			prefetch.Later(q, in, (*input).prefetchParts, 0)
 		}
 	}
 	q.Run()
 }
 
-func (in *input) prefetchSession(q *prefetch.Queue, _ uint64) {
+func (in *input) prefetchParts(q *prefetch.Queue, _ uint64) {
+	if in.request != nil {
+		prefetch.Value(in.request.Renew)
+		prefetch.Value(in.request.Write)
+	}
 	if in.session.open != nil {
 		prefetch.Value(in.session.open)
-		prefetch.Later(q, in, func(in *input, q *prefetch.Queue, _ uint64) { in.session.open.PrefetchAppend(q, in.append) }, 0)
+		prefetch.Later(q, in, (*input).prefetchShard, 0)
+	}
+}
+
+func (in *input) prefetchShard(q *prefetch.Queue, _ uint64) {
+	if in.request != nil {
+		in.session.open.PrefetchRequest(q, in.request)
+	} else {
+		in.session.open.PrefetchAppend(q, in.append)
 	}
 }
 

@@ -44,13 +44,15 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 	at = began
 	waitingSince := began
 	each := func(inputs []input) (rest []input) {
+		prefetched := 0
 		for i := range inputs {
 			c := inputs[i].class
 			if c >= firstDeferrable && at-began >= turnSlice && t.spentOnClients() >= min((at-waitingSince)/2, longestShare) {
 				return inputs[i:]
 			}
-			if c == appends && t.spent[c].inputs%appendsPerPrefetch == 0 {
-				prefetchAppends(&t.prefetches, inputs[i:])
+			if i >= prefetched && inputs[i].session != nil {
+				prefetchRequests(&t.prefetches, inputs[i:])
+				prefetched = i + inputsPerPrefetch
 			}
 			t.readAt = inputs[i].readAt
 			one(&inputs[i])

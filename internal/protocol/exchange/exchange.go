@@ -55,7 +55,7 @@ func (s *Schedule) Flush(now time.Duration) (next time.Duration) {
 	clear(s.touched)
 	s.touched = s.touched[:0]
 	for len(s.holding) > 0 {
-		l := s.holding[0]
+		l := s.holding[0].link
 		if l.due > now && s.spacing > 0 {
 			return l.due
 		}
@@ -64,17 +64,25 @@ func (s *Schedule) Flush(now time.Duration) (next time.Duration) {
 	return 0
 }
 
-// byDue is a heap of the links that wait for a time, the earliest first.
-type byDue []*Link
+// byDue is a heap of the links that wait for a time, the earliest first. It has copies
+// of their times, since each look at a link would wait for memory.
+type byDue []dueLink
+
+type dueLink struct {
+	due  time.Duration
+	link *Link
+}
 
 func (h *byDue) set(l *Link, due time.Duration) {
-	listed := l.due != 0
-	l.due = due
-	if listed {
-		heap.Fix(h, l.index)
-	} else {
-		heap.Push(h, l)
+	if l.due == due {
+		return
 	}
+	if l.due == 0 {
+		l.index = len(*h)
+		*h = append(*h, dueLink{link: l})
+	}
+	l.due, (*h)[l.index].due = due, due
+	heap.Fix(h, l.index)
 }
 
 func (h *byDue) remove(l *Link) {
@@ -89,19 +97,15 @@ func (h byDue) Less(i, j int) bool { return h[i].due < h[j].due }
 
 func (h byDue) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
+	h[i].link.index, h[j].link.index = i, j
 }
 
-func (h *byDue) Push(x any) {
-	l := x.(*Link)
-	l.index = len(*h)
-	*h = append(*h, l)
-}
+// Push is never called, since it would allocate.
+func (h *byDue) Push(any) { panic("exchange: links join the heap by set") }
 
 func (h *byDue) Pop() any {
 	last := len(*h) - 1
-	l := (*h)[last]
-	(*h)[last] = nil
+	(*h)[last] = dueLink{}
 	*h = (*h)[:last]
-	return l
+	return nil
 }

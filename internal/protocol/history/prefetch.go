@@ -2,8 +2,16 @@ package history
 
 import "github.com/harborline/tideline/internal/prefetch"
 
-// PrefetchIndex asks for the memory that Applied and Count need.
-func (s *Shard) PrefetchIndex(q *prefetch.Queue, _ uint64) {
+// Prefetch asks for what Applied and Count need. The rest of a Shard is many times as large.
+func (s *Shard) Prefetch(q *prefetch.Queue) {
+	if s != nil { // Otherwise Go would read s to check that.
+		prefetch.Span(&s.all, &s.inventory)
+		prefetch.Value(&s.tallies)
+		prefetch.Later(q, s, (*Shard).prefetchIndex, 0)
+	}
+}
+
+func (s *Shard) prefetchIndex(q *prefetch.Queue, _ uint64) {
 	prefetch.Slice(s.tallies.floors)
 	prefetch.Slice(s.tallies.each)
 	prefetch.Later(q, &s.tallies, (*tallies).prefetchEach, 0)

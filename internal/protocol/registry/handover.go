@@ -53,8 +53,7 @@ func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
 	overloaded := api.HoldReason(timers.DelayedBy) == api.HoldOverloaded
 	for _, handed := range timers.Leases {
-		if i, ok := l.index[handed.Incarnation]; ok && l.leases[i].silence.Basis == silence.Guessed {
-			t := l.leases[i]
+		if t := l.find(handed.Incarnation); t != nil && t.silence.Basis == silence.Guessed {
 			t.adopt(handed, timers.Age, now, fresh)
 			// The timers don't say whose flood it was. A wrong guess still leaves a warning on each service with a late lease.
 			t.flooded = t.flooded || overloaded && t.tenant != access.NoTenant && handed.Silence.CutOff > timing.LongestGap

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/hashtable"
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
@@ -32,7 +33,7 @@ type Leases struct {
 	// visits them all, so they lie side by side in memory. They lie in blocks, since copying them all
 	// into a larger array would make a turn long. spare has the unused places, the next one last.
 	leases, spare []*lease
-	index         map[uint64]int
+	index         hashtable.Table[int]
 
 	doubt doubt
 	// delayedBy is the latest reason for doubt.
@@ -94,8 +95,9 @@ func (t *lease) advance(v *verdict, own api.HoldReason) (lapsing, expiring bool)
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	l := &Leases{
 		table: table, proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{},
-		leases: make([]*lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
+		leases: make([]*lease, 0, table.byAge.live),
 	}
+	l.index.Reserve(table.byAge.live)
 	l.room = machine.NewRoom(api.MinShardStateBytes)
 	l.room.Share(func() *fairshare.Account { return &table.used })
 	for reg := range table.byAge.all {
@@ -142,7 +144,8 @@ func (t *lease) serving() uint32 {
 func (l *Leases) add(t lease) {
 	t.service = l.table.services[t.Service]
 	t.among = t.serving()
-	l.index[t.Incarnation] = len(l.leases)
+	i, _ := l.index.Put(t.Incarnation)
+	*i = len(l.leases)
 	if len(l.spare) == 0 {
 		const largestBlock = 1024
 		block := make([]lease, min(len(l.leases)/4+1, largestBlock))
@@ -155,16 +158,24 @@ func (l *Leases) add(t lease) {
 }
 
 func (l *Leases) remove(incarnation uint64) {
-	i, ok := l.index[incarnation]
-	if !ok {
+	i := l.index.Get(incarnation)
+	if i == nil {
 		return
 	}
 	last := len(l.leases) - 1
-	*l.leases[i] = *l.leases[last]
-	l.index[l.leases[i].Incarnation] = i
+	*l.leases[*i] = *l.leases[last]
+	*l.index.Get(l.leases[last].Incarnation) = *i
 	*l.leases[last] = lease{}
 	l.leases, l.spare = l.leases[:last], append(l.spare, l.leases[last])
-	delete(l.index, incarnation)
+	l.index.Delete(incarnation)
+}
+
+// find returns an incarnation's lease, or nil.
+func (l *Leases) find(incarnation uint64) *lease {
+	if i := l.index.Get(incarnation); i != nil {
+		return l.leases[*i]
+	}
+	return nil
 }
 
 // Applied follows a record about reg that the table has just applied.
@@ -173,9 +184,9 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 		delete(l.proposed, reg.Key)
 	}
 	if e.Record.Kind() == record.Updated {
-		if i, ok := l.index[reg.Incarnation]; ok {
-			l.leases[i].follow(reg)
-			l.warning.note(l.leases[i]) // A revival that was slow to be committed may be late already.
+		if t := l.find(reg.Incarnation); t != nil {
+			t.follow(reg)
+			l.warning.note(t) // A revival that was slow to be committed may be late already.
 		}
 		return
 	}
@@ -216,7 +227,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	if code != api.Code_OK {
 		return code
 	}
-	t := l.leases[l.index[incarnation]]
+	t := l.find(incarnation)
 	if t.silence.Basis != silence.Guessed {
 		arrived = max(arrived, t.silence.Heard)
 	}
@@ -240,8 +251,8 @@ func (l *Leases) HasOtherTTL(key Key, r *api.Renew) bool {
 
 // committed is table.Get for a key that probably has this incarnation. The table's search would miss the cache a dozen times.
 func (l *Leases) committed(key Key, incarnation uint64) *Registration {
-	if i, ok := l.index[incarnation]; ok && l.leases[i].Key == key && !l.table.bypassed {
-		return l.leases[i].Registration
+	if t := l.find(incarnation); t != nil && t.Key == key && !l.table.bypassed {
+		return t.Registration
 	}
 	return l.table.Get(key)
 }
@@ -256,7 +267,7 @@ func (l *Leases) proposedOr(committed *Registration) *Registration {
 
 // RenewedBy notes the tenant of the token whose renewal Renew has just taken.
 func (l *Leases) RenewedBy(incarnation uint64, tenant access.Tenant) {
-	t := l.leases[l.index[incarnation]]
+	t := l.find(incarnation)
 	t.renewer, t.renewedHere = tenant, true
 }
 

@@ -37,7 +37,10 @@ func (l *Leases) NextFlip(offset record.Offset) (_ Flip, ok bool) {
 		}
 		// A lease has at most one flip on its way. With a mark and a revival both pending,
 		// a renewal would be acknowledged, and a failover might then keep only the mark.
-		t := l.leases[l.index[incarnation]]
+		t := l.find(incarnation)
+		if t == nil {
+			continue
+		}
 		if reg := l.current(t.Key); Check(reg, incarnation) == api.Code_OK && reg.Unheard == t.Unheard {
 			return l.flip(t, *reg, offset), true
 		}

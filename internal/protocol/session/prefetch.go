@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/flat"
 )
@@ -14,6 +15,19 @@ func (s *Session) PrefetchAppend(q *prefetch.Queue, a flat.Append) {
 		producer = s.lastProducer.scoped
 	}
 	s.set.shards.PrefetchWrite(q, a.Shard, producer)
+}
+
+// PrefetchRequest is PrefetchAppend for Handle. The request and its parts must have been asked for.
+func (s *Session) PrefetchRequest(q *prefetch.Queue, r *api.Request) {
+	switch {
+	case r.Renew != nil:
+		prefetch.String(r.Renew.Service)
+		prefetch.String(r.Renew.Instance)
+		s.set.shards.PrefetchRenewal(q, r.Shard, r.Renew.Incarnation)
+	case r.Write != nil:
+		prefetch.String(r.Write.Name)
+		s.PrefetchAppend(q, flat.Append{Producer: r.Write.Producer, Shard: r.Shard})
+	}
 }
 
 // Prefetch implements prefetch.Target. It prepares for an answer.

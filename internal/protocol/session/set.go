@@ -38,6 +38,8 @@ type Shards interface {
 	Serve(s *Session, r *api.Request)
 	// PrefetchWrite prepares for Serve of a producer's append. The shard may not exist.
 	PrefetchWrite(q *prefetch.Queue, shard uint32, producer uint64)
+	// PrefetchRenewal is the same for a renewal.
+	PrefetchRenewal(q *prefetch.Queue, shard uint32, incarnation uint64)
 	// Progress returns how far the node has applied the shard that a ping is about, and how stale that is, or zeros.
 	Progress(ping *api.Request) (next, stalenessUs uint64)
 }

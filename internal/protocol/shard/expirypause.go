@@ -184,7 +184,10 @@ func (set *Set) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
 // expiry. It does so beside every confirmation, so that the warning is as fresh as the answer.
 func (set *Set) AnnounceHolds(e *peer.Envelope) {
 	set.eachConfirmed(e, func(s *shard, at peer.At) {
-		if reason := s.ExpiryHeld(); reason != "" && s.IsWriter() {
+		if !s.IsWriter() {
+			return
+		}
+		if reason := s.ExpiryHeld(); reason != "" {
 			e.ExpiryPauses = append(e.ExpiryPauses, peer.ExpiryPause{At: at, Reason: string(reason), Only: s.heldOnly()})
 		}
 	})

@@ -25,3 +25,23 @@ func (s *shard) Prefetch(q *prefetch.Queue) {
 
 // PrefetchApply implements shardlog.App.
 func (s *shard) PrefetchApply(q *prefetch.Queue, r record.Record) { s.hub.PrefetchPublish(q, r.Name()) }
+
+// PrefetchConfirming implements shardlog.App.
+func (s *shard) PrefetchConfirming(q *prefetch.Queue) {
+	prefetch.Visit(q, s, (*shard).prefetchLease, 0)
+}
+
+// PrefetchRenewal implements session.Shards.
+func (set *Set) PrefetchRenewal(q *prefetch.Queue, id uint32, incarnation uint64) {
+	if int64(id) < int64(len(set.shards)) {
+		prefetch.Value(set.host.Map.Shards[id])
+		prefetch.Visit(q, set.shards[id], (*shard).prefetchLease, incarnation)
+	}
+}
+
+func (s *shard) prefetchLease(q *prefetch.Queue, incarnation uint64) {
+	if incarnation != 0 {
+		prefetch.Value(s.Shard)
+	}
+	s.registry.PrefetchLease(q, incarnation)
+}

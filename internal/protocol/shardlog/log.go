@@ -55,6 +55,8 @@ type App interface {
 	// steps later, and asks for what it needs for one. Neither changes anything.
 	prefetch.Target
 	PrefetchApply(*prefetch.Queue, record.Record)
+	// PrefetchConfirming is the same for a probe, its answer or a sweep.
+	PrefetchConfirming(*prefetch.Queue)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
 	Checkpoint() (encode func() []Section)
 	// Decode may be called outside a turn, and changes nothing. restore then replaces

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/dedup"
-	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -85,7 +84,7 @@ func (s *Shard) prefetchParts(q *prefetch.Queue, _ uint64) {
 	prefetch.Slice(s.freshness.waiters)
 	prefetch.Value(s.Info())
 	prefetch.Value(s.writer)
-	s.app.Prefetch(q)
+	s.app.PrefetchConfirming(q)
 }
 
 func (s *Shard) prefetchFollowing(*prefetch.Queue, uint64) {
@@ -118,7 +117,7 @@ func (s *Shard) prefetchRun(q *prefetch.Queue, answers bool) {
 	prefetch.Slice(second)
 	prefetch.Value(s.Info())
 	prefetch.Value(s.dedup)
-	prefetch.Visit(q, s.History, (*history.Shard).PrefetchIndex, 0)
+	s.History.Prefetch(q)
 	s.app.Prefetch(q)
 	if s.writer != nil && answers {
 		prefetch.Visit(q, s.writer.inFlight, (*dedup.Writer).PrefetchSettling, uint64(to-from))

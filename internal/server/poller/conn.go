@@ -52,15 +52,13 @@ type Conn struct {
 	unsent atomic.Int64
 	// abandoned is set once a message has been dropped. None may follow it.
 	abandoned atomic.Bool
+	// holding is set from Hold to Release. It belongs to the owner's turns, which touch only the fields so far.
+	holding bool
 
 	handler Handler
 	options Options
 	// layers is for prefetching.
 	layers [4]any
-
-	// held has what was sent while holding. Both belong to the owner's turns.
-	held    []letter
-	holding bool
 
 	// These belong to the thread that serves the set.
 	frames frame.Splitter
@@ -74,6 +72,8 @@ type Conn struct {
 	// outbox waits to be encoded. Its first settled messages have been through freeze.
 	outbox  []outgoing
 	settled int
+	// held has what was sent while holding, and goes to the outbox when that ends.
+	held []outgoing
 	// listed is set while the connection is in set.writable.
 	listed bool
 
@@ -99,12 +99,11 @@ func (c *Conn) Set() int { return c.set.number }
 // Send queues a message of about size bytes, which must not change afterwards.
 // It is for the owner's turns, and the message leaves when the turn has ended.
 func (c *Conn) Send(m Message, size int) {
-	if c.holding {
-		c.held = append(c.held, c.letter(m, size))
-		return
+	l := c.letter(m, size)
+	if c.holding && l.message != nil {
+		l.kind = toHold
 	}
-	c.set.sent = append(c.set.sent, c.letter(m, size))
-	c.set.prefetchSent()
+	c.set.send(l)
 }
 
 // Hold keeps back what Send is given, until Release. It counts as unsent meanwhile. Both are for the owner's turns.
@@ -112,9 +111,8 @@ func (c *Conn) Hold() { c.holding = true }
 
 // Release lets what was held leave when the turn has ended, in one write if it fits.
 func (c *Conn) Release() {
-	c.set.sent = append(c.set.sent, c.held...)
-	clear(c.held)
-	c.held, c.holding = c.held[:0], false
+	c.holding = false
+	c.set.send(letter{to: c, kind: releasing})
 }
 
 // SendNow is Send for any goroutine.
@@ -145,7 +143,7 @@ func (c *Conn) letter(m Message, bytes int) letter {
 	}
 	size := int64(bytes) + messageOverhead
 	c.unsent.Add(size)
-	return letter{c, outgoing{m, size}}
+	return letter{to: c, outgoing: outgoing{m, size}}
 }
 
 // Backlogged reports whether so much is unsent that a page of history would only stand in the way.
@@ -188,7 +186,7 @@ func (c *Conn) write(t *thread) (done bool) {
 	c.io.Unlock()
 	switch {
 	case err != nil:
-		c.outbox, c.settled = nil, 0
+		c.outbox, c.held, c.settled = nil, nil, 0
 		c.Close(err)
 	case full && c.options.Class == Ordinary:
 		c.freeze(t)
@@ -229,7 +227,7 @@ func (c *Conn) writeOut(t *thread) error {
 		for ; done < len(c.outbox) && len(batch) < writeBatchBytes; done++ {
 			batch, size = frame.Append(batch, c.outbox[done].message.Encode), size+c.outbox[done].size
 		}
-		_, err = c.stream.Write(batch)
+		err = c.socket.gather(c.stream, batch, &t.gathered)
 		c.unsent.Add(-size)
 		if cap(batch) <= 16*writeBatchBytes {
 			t.encoded = batch

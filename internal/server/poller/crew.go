@@ -26,10 +26,10 @@ const (
 	roundsBeforeHiring = 2
 
 	// With linkCPUs or more, the link thread works from when turns and peers together take
-	// linkFromShare of one thread's time, until they take only linkUntilShare.
+	// linkFromShare of the time that the protocol thread can get, until they take only linkUntilShare.
 	linkCPUs       = 4
-	linkFromShare  = 0.92
-	linkUntilShare = 0.88
+	linkFromShare  = 0.85
+	linkUntilShare = 0.75
 )
 
 // mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk. On one CPU there are none.
@@ -117,17 +117,18 @@ func (p *Poller) hire() {
 func (p *Poller) resize(elapsed time.Duration) {
 	working := p.crew.working.Load()
 	p.employ(working, int64(p.crew.next(int(working), elapsed)))
-	if wanted := p.config.CPUs >= linkCPUs && p.crew.wantsLinkThread(); p.crew.linking.Swap(wanted) != wanted {
+	if wanted := p.config.CPUs >= linkCPUs && p.crew.wantsLinkThread(1-p.pace.starved); p.crew.linking.Swap(wanted) != wanted {
 		p.protocol.bell.ring()
 		p.linkThread.bell.ring()
 	}
 }
 
-func (c *crew) wantsLinkThread() bool {
+// wantsLinkThread is given the share of its time in which the protocol thread has not been waiting for a CPU.
+func (c *crew) wantsLinkThread(available float64) bool {
 	if c.linking.Load() {
-		return c.links.load+c.turns.load > linkUntilShare
+		return c.links.load+c.turns.load > linkUntilShare*available
 	}
-	return c.links.load+c.turns.load > linkFromShare
+	return c.links.load+c.turns.load > linkFromShare*available
 }
 
 func (p *Poller) employ(before, after int64) {

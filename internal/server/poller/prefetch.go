@@ -31,13 +31,6 @@ func layersOf(conn net.Conn) (layers [4]any) {
 // PrefetchSend asks for the memory that Send and Congested need. The rest is for the connection's thread to keep in its cache.
 func (c *Conn) PrefetchSend() { prefetch.ToWrite(c) }
 
-// prefetchSent asks for the place of a later letter. The set's own thread was the last to write there.
-func (s *set) prefetchSent() {
-	if ahead := len(s.sent) + 4; ahead < cap(s.sent) {
-		prefetch.ToWrite(&s.sent[:ahead+1][ahead])
-	}
-}
-
 func (t *thread) prefetchReads(ready []event) {
 	for _, e := range ready[:min(len(ready), connsPerPrefetch)] {
 		prefetch.Visit(&t.prefetches, e.conn, (*Conn).prefetchRead, 0)
@@ -79,6 +72,7 @@ func (t *thread) prefetchSorting(mail []letter) {
 		if l.to != last {
 			last = l.to
 			prefetch.Visit(&t.prefetches, l.to, func(c *Conn, _ *prefetch.Queue, _ uint64) {
+				prefetch.Slice(c.held[:min(len(c.held)+1, cap(c.held))])
 				prefetch.Slice(c.outbox[len(c.outbox):min(len(c.outbox)+1, cap(c.outbox))])
 			}, 0)
 		}

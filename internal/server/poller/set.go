@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborline/tideline/internal/prefetch"
 )
 
 const (
@@ -56,6 +58,37 @@ type set struct {
 type letter struct {
 	to *Conn
 	outgoing
+	kind letterKind
+}
+
+type letterKind uint8
+
+const (
+	// toHold keeps a letter's message back, until an empty letter that is releasing.
+	toHold letterKind = iota + 1
+	releasing
+)
+
+// send is for the owner's turns.
+func (s *set) send(l letter) {
+	s.sent = append(s.sent, l)
+	prefetch.AheadToWrite(s.sent) // The set's own thread was the last to write there.
+}
+
+// deliver gives a letter to its connection. It needs s.serving.
+func (s *set) deliver(l letter) {
+	switch c := l.to; {
+	case l.kind == toHold:
+		c.held = append(c.held, l.outgoing)
+		return
+	case l.kind == releasing:
+		c.outbox = append(c.outbox, c.held...)
+		clear(c.held)
+		c.held = c.held[:0]
+	case l.message != nil:
+		c.outbox = append(c.outbox, l.outgoing)
+	}
+	s.makeWritable(l.to)
 }
 
 func newSet(p *Poller, number int) (*set, error) {
@@ -184,10 +217,7 @@ func (s *set) write(t *thread) (done bool) {
 		if i%messagesPerPrefetch == 0 {
 			t.prefetchSorting(s.sorting[i:])
 		}
-		if l.message != nil {
-			l.to.outbox = append(l.to.outbox, l.outgoing)
-		}
-		s.makeWritable(l.to)
+		s.deliver(l)
 	}
 	clear(s.sorting)
 

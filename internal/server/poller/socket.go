@@ -2,6 +2,7 @@ package poller
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -21,6 +22,8 @@ var errLater error = syscall.EAGAIN
 type Socket struct {
 	net.Conn
 	detached bool
+	// secured is set if TLS is layered on it.
+	secured bool
 	fd       int
 	// allowance is what may still be read in this round.
 	allowance int
@@ -28,6 +31,8 @@ type Socket struct {
 	mayHaveMore bool
 	// unwritten is what the socket had no room for.
 	unwritten []byte
+	// gathered, if set, takes all writes until gather ends.
+	gathered *[]byte
 }
 
 // Listener makes Sockets of the connections that it accepts.
@@ -46,10 +51,13 @@ func (l Listener) Accept() (net.Conn, error) {
 func (s *Socket) NetConn() net.Conn { return s.Conn }
 
 func socketUnder(conn net.Conn) (*Socket, error) {
-	for {
+	for secured := false; ; {
 		switch c := conn.(type) {
 		case *Socket:
+			c.secured = secured
 			return c, nil
+		case *tls.Conn:
+			conn, secured = c.NetConn(), true
 		case interface{ NetConn() net.Conn }:
 			conn = c.NetConn()
 		default:
@@ -117,11 +125,38 @@ func (s *Socket) Write(p []byte) (n int, err error) {
 	if !s.detached {
 		return s.Conn.Write(p)
 	}
+	if s.gathered != nil {
+		*s.gathered = append(*s.gathered, p...)
+		return len(p), nil
+	}
 	if !s.full() {
 		n, err = socketio.Write(uintptr(s.fd), p)
 	}
 	s.unwritten = append(pages.Grow(s.unwritten, len(p)-n), p[n:]...)
 	return len(p), err
+}
+
+// TLS writes each record of up to tlsRecordBytes by itself. Batches beyond mostGathered are rare, and not worth the memory.
+const (
+	tlsRecordBytes = 16 << 10
+	mostGathered   = 2 * writeBatchBytes
+)
+
+// gather writes p to a stream that is layered on s, in one system call. Each further call would cost
+// a packet, and far more time than a copy into the scratch memory does.
+func (s *Socket) gather(stream net.Conn, p []byte, scratch *[]byte) error {
+	if !s.secured || len(p) <= tlsRecordBytes || len(p) > mostGathered {
+		_, err := stream.Write(p)
+		return err
+	}
+	*scratch = (*scratch)[:0]
+	s.gathered = scratch
+	_, err := stream.Write(p)
+	s.gathered = nil
+	if err == nil {
+		_, err = s.Write(*scratch)
+	}
+	return err
 }
 
 func (s *Socket) full() bool { return len(s.unwritten) > 0 }

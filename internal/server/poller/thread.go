@@ -42,6 +42,7 @@ type thread struct {
 	input      []byte
 	prefetches prefetch.Queue
 	encoded    []byte
+	gathered   []byte
 	spent      spent
 	spells     spells
 	lapAt      time.Duration
@@ -110,6 +111,7 @@ func (t *thread) lap() time.Duration {
 // protocolRound is a round of the protocol thread.
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
+	t.yielder.YieldIfDue()
 	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)

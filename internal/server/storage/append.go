@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/stamp"
 	"github.com/harborline/tideline/internal/server/stall"
@@ -72,6 +73,9 @@ func (a *appender) append(run record.Run) {
 	run.Records = a.records[first:]
 	a.runs = append(a.runs, run)
 	a.queued++
+	// The log's thread has these lists in its cache, and the next unlock would wait for each line.
+	prefetch.AheadToWrite(a.runs)
+	prefetch.AheadToWrite(a.records)
 	a.mu.Unlock()
 }
 
