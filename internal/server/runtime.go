@@ -39,11 +39,11 @@ var spareProcessors int
 
 // parallel returns node.World.Parallel. A small node's CPUs are all needed for its sockets, its turns and its log, so it has none.
 func parallel() func(int, int, func(int, *prefetch.Queue)) {
-	const leastCPUs, threads = 6, 3
+	const leastCPUs, mostThreads = 6, 4
 	if cpus() < leastCPUs {
 		return nil
 	}
-	return forkjoin.New(threads).Run
+	return forkjoin.New(min(cpus()/2, mostThreads)).Run
 }
 
 // cpus returns how many CPUs the node may use.

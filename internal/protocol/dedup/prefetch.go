@@ -33,21 +33,41 @@ func (w *Writer) PrefetchWrite(_ *prefetch.Queue, producer uint64) {
 	prefetch.Value(w.pending.Vacancy())
 }
 
-// PrefetchSettling asks for what it takes to answer so many of the oldest pending writes.
-func (w *Writer) PrefetchSettling(q *prefetch.Queue, writes uint64) {
-	n := min(int(writes), w.pending.Len())
-	for i := range n {
-		prefetch.Value(w.pending.At(i))
-	}
-	prefetch.Later(q, w, (*Writer).prefetchCallers, uint64(n))
+// prefetchedWrites is how many of one shard's pending writes are asked for at a time.
+const prefetchedWrites = 32
+
+// PrefetchFolding asks for what Folded needs for so many records.
+func (w *Writer) PrefetchFolding(q *prefetch.Queue, records uint64) {
+	end := min(w.folded+int(records), w.pending.Len())
+	first, second := w.pending.Parts(w.folded, end)
+	prefetch.Slice(first)
+	prefetch.Slice(second)
+	prefetch.Later(q, w, (*Writer).prefetchActive, uint64(end))
 }
 
-func (w *Writer) prefetchCallers(q *prefetch.Queue, writes uint64) {
+func (w *Writer) prefetchActive(_ *prefetch.Queue, end uint64) {
 	var last uint64
-	for i := range int(writes) {
+	for i := w.folded; i < int(end); i++ {
 		if p := w.pending.At(i); p.producer != last {
 			last = p.producer
 			w.active.byID.Prefetch(p.producer)
+		}
+	}
+}
+
+// PrefetchAnswering asks for what AnswerFolded needs first.
+func (w *Writer) PrefetchAnswering(q *prefetch.Queue, _ uint64) {
+	for i := range min(w.folded, prefetchedWrites) {
+		prefetch.Value(w.pending.At(i))
+	}
+	prefetch.Later(q, w, (*Writer).prefetchCallers, 0)
+}
+
+func (w *Writer) prefetchCallers(q *prefetch.Queue, _ uint64) {
+	var last uint64
+	for i := range min(w.folded, prefetchedWrites) {
+		if p := w.pending.At(i); p.producer != last {
+			last = p.producer
 			if caller, ok := p.reply.To.(prefetch.Target); ok {
 				caller.Prefetch(q)
 			}

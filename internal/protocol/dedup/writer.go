@@ -10,8 +10,9 @@ import (
 // A Writer has the writes that a shard's writer has numbered in one epoch, until they are committed.
 type Writer struct {
 	*Table
-	// pending has those writes, in order.
+	// pending has those writes, in order. The first folded of them only wait for AnswerFolded.
 	pending    reuse.Queue[pendingWrite]
+	folded     int
 	active     activeProducers
 	prefetches prefetch.Queue
 	// pendingKeys has the idempotency keys of pending writes, and tickPending says
@@ -33,9 +34,21 @@ type pendingWrite struct {
 	sequence uint64
 	first    record.Offset
 	bytes    int
-	reply    Reply
+	// These three are set once it is folded, and are as in its Outcome.
+	status  Status
+	refusal byte
+	epoch   record.Epoch
+	reply   Reply
 	// repeats has the reply of each later attempt that waits, oldest first.
 	repeats []Reply
+}
+
+// outcome is for a write that is folded.
+func (p *pendingWrite) outcome() Outcome {
+	if p.status != Committed {
+		return Outcome{Status: p.status}
+	}
+	return Outcome{Status: Committed, Refusal: p.refusal, Epoch: p.epoch, Offset: p.first}
 }
 
 func (p *pendingWrite) end(o Outcome) {
@@ -64,39 +77,37 @@ func (w *Writer) Numbered(first record.Record, offset record.Offset, bytes int, 
 	w.pending.Push(p)
 }
 
-// Settle answers the pending write that begins with e, which has just been applied, and returns its bytes.
-// One that is unsure is not acknowledged, since another may have been at its position.
-func (w *Writer) Settle(e record.Entry, unsure bool) (bytes int) {
+// Folded takes each record that the Table has taken. It changes nothing but the Writer.
+// A write that is unsure is not acknowledged, since another may have been at its position.
+func (w *Writer) Folded(e record.Entry, unsure bool) {
 	if e.Record.HasKey() {
 		delete(w.pendingKeys, e.Record.Key().ID())
 	} else if e.Record.Kind() == record.KeyTick {
 		w.tickPending, w.fromReserve = false, fairshare.Account{}
 	}
-	if w.pending.Len() == 0 || w.pending.At(0).first != e.Offset {
-		return 0
+	if w.folded == w.pending.Len() || w.pending.At(w.folded).first != e.Offset {
+		return
 	}
-	p := w.pending.Pop()
+	p := w.pending.At(w.folded)
+	w.folded++
 	w.active.settle(p.producer, p.sequence)
+	p.epoch, p.refusal = e.Epoch, pastWriteOf(e, p.sequence).refusal
 	if unsure {
-		p.end(Outcome{Status: Interrupted})
-	} else {
-		p.end(pastWriteOf(e, p.sequence).outcome())
+		p.status = Interrupted
 	}
-	return p.bytes
 }
 
-// SettleEvents is Settle for the writes below an offset, which are all events without a key.
-func (w *Writer) SettleEvents(epoch record.Epoch, applied record.Offset) (bytes int) {
-	const prefetchedWrites = 32
-	for n := 0; w.pending.Len() > 0 && w.pending.At(0).first < applied; n++ {
+// AnswerFolded answers the writes that Folded has been given, and returns their bytes.
+func (w *Writer) AnswerFolded() (bytes int) {
+	for n := 1; w.folded > 0; n++ {
+		p := w.pending.Pop()
+		w.folded--
+		p.end(p.outcome())
+		bytes += p.bytes
 		if n%prefetchedWrites == 0 {
-			w.PrefetchSettling(&w.prefetches, min(prefetchedWrites, uint64(applied-w.pending.At(0).first)))
+			w.PrefetchAnswering(&w.prefetches, 0)
 			w.prefetches.Run()
 		}
-		p := w.pending.Pop()
-		w.active.settle(p.producer, p.sequence)
-		p.end(Outcome{Status: Committed, Epoch: epoch, Offset: p.first})
-		bytes += p.bytes
 	}
 	return bytes
 }

@@ -94,10 +94,12 @@ type History struct {
 	detector *detector.Detector
 	shards   []*Shard
 
-	fetches    []*peerFetch
-	lastFetch  uint64
-	repair     repair
-	refilling  bool
+	fetches   []*peerFetch
+	lastFetch uint64
+	repair    repair
+	refilling bool
+	// noRefillAt is when no shard was last found to need one.
+	noRefillAt time.Duration
 	passes     passBook
 	archiver   archiver
 	excessLog  excessLog

@@ -101,6 +101,13 @@ func (s *Shard) warnsOfStrays() bool {
 
 // continueRefill takes the next step of some shard's pass. It waits for repair, whose copies the pass must see.
 func (h *History) continueRefill(now time.Duration) {
+	if now-h.noRefillAt < timing.Sweep {
+		return
+	}
+	if !slices.ContainsFunc(h.shards, (*Shard).awaitsRefill) {
+		h.noRefillAt = now
+		return
+	}
 	for _, s := range h.shards {
 		if h.refilling || h.Repairing() || now < h.repair.readyAt {
 			return

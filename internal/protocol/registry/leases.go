@@ -8,7 +8,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/hashtable"
-	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -279,9 +278,10 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 	l.doubt.handshakesWait = e.HandshakeLag > timing.LongestLag
 	v := l.judge(now, reason)
 	l.warning, l.due = noWarning(), dueFlips{}
+	l.prefetchFirst()
 	for i := range l.leases {
 		t := l.leases[i]
-		prefetch.Value(l.ahead(i))
+		l.prefetchAhead(i)
 		own := e.reasonToHold(t, now)
 		lapsing, expiring := t.advance(&v, own)
 		l.warning.note(t)
@@ -320,14 +320,12 @@ func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 
 // Silences implements silence.Shard.
 func (l *Leases) Silences(visit func(*silence.Lease)) {
+	l.prefetchFirst()
 	for i := range l.leases {
-		prefetch.Value(l.ahead(i)) // Not only its field: Go would check the pointer by reading through it.
+		l.prefetchAhead(i)
 		visit(&l.leases[i].silence)
 	}
 }
-
-// ahead returns the lease whose memory a walk over them all asks for when it is at i.
-func (l *Leases) ahead(i int) *lease { return l.leases[min(i+16, len(l.leases)-1)] }
 
 // Hearing implements silence.Shard.
 func (l *Leases) Hearing() bool { return l.doubt.reason == "" }

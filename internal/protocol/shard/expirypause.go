@@ -196,7 +196,7 @@ func (set *Set) AnnounceHolds(e *peer.Envelope) {
 // noteHolds takes what AnnounceHolds has said. It must come before the confirmations release any look-up.
 func (set *Set) noteHolds(e *peer.Envelope) {
 	note := func(at peer.At, reason api.HoldReason, only peer.Services) {
-		if s := set.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
+		if s := set.shards[at.Shard]; at.Epoch == s.Epoch() && s.Writer() == e.From.Replica() {
 			s.hearWriter(attestation{reason, at.Epoch, set.host.Now(), set.detector.Backlog(e.From.Node), only})
 		}
 	}

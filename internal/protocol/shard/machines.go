@@ -59,8 +59,17 @@ func (s *shard) machine(kind *machine.Definition) machine.Machine {
 // Unwatched implements shardlog.App.
 func (s *shard) Unwatched() bool { return s.hub.Unwatched() }
 
-// Apply implements shardlog.App. For an event it must change nothing of s.set, except through the
-// hub, since it may run beside other shards' Apply.
+// Publish implements shardlog.App.
+func (s *shard) Publish() { s.hub.Publish() }
+
+// IsLocal implements shardlog.App. A change to the registry may resume a writer's renewals, and
+// the watchers of a subset look at the state that it leaves.
+func (s *shard) IsLocal(r record.Record) bool {
+	kind := r.Kind()
+	return kind == record.Event && !s.hub.MustPublish() || kind.IsChange() && !s.IsWriter() && s.registry.Leases == nil && s.hub.Unwatched()
+}
+
+// Apply implements shardlog.App. For a record that IsLocal it must change nothing of s.set, since it may run beside other shards' Apply.
 func (s *shard) Apply(e record.Entry) {
 	s.History.Count(e)
 	kind, info := e.Record.Kind(), s.Info()
@@ -71,7 +80,7 @@ func (s *shard) Apply(e record.Entry) {
 	if info.Unsure.Has(e.Offset) {
 		s.hub.Jumped() // Reading from here, its watchers meet the loss.
 	} else {
-		s.hub.Publish(e)
+		s.hub.Match(e)
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 // This file asks for the memory that appends are about to need. It changes nothing. See package prefetch.
@@ -24,7 +25,14 @@ func (s *shard) Prefetch(q *prefetch.Queue) {
 }
 
 // PrefetchApply implements shardlog.App.
-func (s *shard) PrefetchApply(q *prefetch.Queue, r record.Record) { s.hub.PrefetchPublish(q, r.Name()) }
+func (s *shard) PrefetchApply(q *prefetch.Queue, r record.Record) { s.hub.PrefetchMatch(q, r.Name()) }
+
+// PrefetchPublish implements shardlog.App.
+func (s *shard) PrefetchPublish(q *prefetch.Queue) {
+	if s != nil { // Otherwise Go would read s to check that.
+		prefetch.Visit(q, &s.hub, func(h **watch.Hub, q *prefetch.Queue, _ uint64) { (*h).PrefetchPublish(q) }, 0)
+	}
+}
 
 // PrefetchConfirming implements shardlog.App.
 func (s *shard) PrefetchConfirming(q *prefetch.Queue) {

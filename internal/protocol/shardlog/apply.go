@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/prefetch"
@@ -11,9 +12,21 @@ import (
 // This file says when committed records are applied. Most of that work is waiting for a shard's memory, so
 // a turn leaves it until its flush, and then asks for the memory of a few dozen records at once. A follower
 // that nobody reads from waits longer, and so visits each shard once for many records.
+//
+// Most records change nothing outside their shard, until they are published and answered. So a pass has three steps:
+//
+//  1. Fold such records into each shard's state. Where the host has threads to spare, they share the shards.
+//  2. Give them to the watchers, and answer their writes.
+//  3. Apply the other records, up to the next that step 1 can take.
+//
+// The outcome doesn't depend on the order of the shards in step 1.
 
-// A group is shards that have about recordsPerGroup to apply. Their memory fits in the cache.
-const recordsPerGroup = 64
+const (
+	// A group is shards that have about recordsPerGroup to apply. Their memory fits in the cache.
+	recordsPerGroup = 64
+	// In the last pass, step 3 takes all that is left.
+	lastPass = 4
+)
 
 // applying has the shards whose state is behind their commit.
 type applying struct {
@@ -22,9 +35,9 @@ type applying struct {
 	deferred  reuse.Queue[deferredShard]
 	// appliedAt is the time of the last ApplyCommitted.
 	appliedAt time.Duration
-	// unwatched and groups are scratch memory.
-	unwatched []*Shard
-	groups    [][]*Shard
+	// behind has the shards of the present pass, which groups divides.
+	behind []*Shard
+	groups [][]*Shard
 }
 
 type deferredShard struct {
@@ -56,23 +69,14 @@ func (l *Log) ApplyCommitted(now time.Duration) {
 		s.state.deferred = false
 		s.applySoon()
 	}
-	if l.Parallel != nil {
-		l.foldInParallel(l.committed.shards)
-	}
-	listed := len(l.committed.shards) // Applying may add more, which stay for the next turn.
-	l.group(l.committed.shards)
-	for _, group := range l.groups {
-		for _, s := range group {
-			prefetch.Visit(&l.prefetches, s, (*Shard).prefetchApplying, 0)
+	l.committed.drain(func(s *Shard) { l.behind = append(l.behind, s) })
+	for pass := 1; len(l.behind) > 0; pass++ {
+		l.foldGroups(l.group(l.behind))
+		for _, group := range l.groups {
+			l.publishGroup(group)
 		}
-		l.prefetches.Run()
-		for _, s := range group {
-			s.listed &^= l.committed.bit
-			s.applyWindow()
-			s.state.watched = !s.app.Unwatched()
-		}
+		l.behind = slices.DeleteFunc(l.behind, func(s *Shard) bool { return s.applyOthers(pass == lastPass) })
 	}
-	l.committed.shards = append(l.committed.shards[:0], l.committed.shards[listed:]...)
 }
 
 // group divides shards into l.groups, and returns how many records they have to apply.
@@ -87,4 +91,62 @@ func (l *Log) group(shards []*Shard) (records int) {
 		}
 	}
 	return records
+}
+
+func (l *Log) foldGroups(records int) {
+	if l.Parallel != nil {
+		l.Parallel(len(l.groups), records, l.foldGroup)
+		return
+	}
+	for group := range l.groups {
+		l.foldGroup(group, &l.prefetches)
+	}
+}
+
+// foldGroup may run on any thread, beside other groups. It must change nothing but its own shards.
+func (l *Log) foldGroup(group int, q *prefetch.Queue) {
+	for _, s := range l.groups[group] {
+		prefetch.Visit(q, s, (*Shard).prefetchFolding, 0)
+	}
+	q.Run()
+	for _, s := range l.groups[group] {
+		for n := 1; s.canApply() && s.nextIsLocal(); n++ {
+			s.fold(s.window.at(s.state.applied), s.segment)
+			if n%prefetchedRecords == 0 {
+				s.prefetchFolding(q, 0)
+				q.Run()
+			}
+		}
+	}
+}
+
+// nextIsLocal reports whether folding the next record changes nothing outside the shard.
+func (s *Shard) nextIsLocal() bool {
+	return len(s.Info().Unsure) == 0 && s.app.IsLocal(s.window.slot(s.state.applied).record)
+}
+
+func (l *Log) publishGroup(group []*Shard) {
+	for _, s := range group {
+		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchPublishing, 0)
+	}
+	l.prefetches.Run()
+	for _, s := range group {
+		s.publish()
+	}
+}
+
+// applyOthers applies records until the next is local, or else all of them. It reports whether none is left.
+func (s *Shard) applyOthers(all bool) (done bool) {
+	for n := 1; s.canApply(); n++ {
+		if !all && s.nextIsLocal() {
+			return false
+		}
+		s.apply(s.window.at(s.state.applied), s.segment)
+		if n%prefetchedRecords == 0 {
+			s.prefetchNextRecords()
+		}
+	}
+	s.settleFreshness()
+	s.state.watched = !s.app.Unwatched()
+	return true
 }

@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // All the shards that a node writes share one connection to each follower. Whatever is sent beyond
@@ -20,6 +22,8 @@ type lane struct {
 	waiting []waitingFollower
 	// sharedBytes counts the tails that have been sent since the last sweep. See sharetail.go.
 	sharedBytes int
+	// acked is set by each acknowledgement, and cleared by a tick, which sets ackedLastTick from it.
+	acked, ackedLastTick bool
 }
 
 type waitingFollower struct {
@@ -37,6 +41,17 @@ func (l *Log) laneTo(node shardmap.NodeID) *lane {
 	}
 	l.lanes = append(l.lanes, &lane{node: node})
 	return l.lanes[len(l.lanes)-1]
+}
+
+// probeLane returns the lane for probes and their answers to a node. While records flow briskly they ride with those, which
+// halves the packets between nodes. Otherwise they must not wait behind records, or be lost with them.
+func (l *Log) probeLane(node shardmap.NodeID) peer.Lane {
+	for _, lane := range l.lanes {
+		if lane.node == node && lane.ackedLastTick && lane.window.InFlight <= lane.window.CarriedIn(timing.ProbeRides) {
+			return peer.Replication
+		}
+	}
+	return peer.Control
 }
 
 // sendInTurn sends a follower its next records, now or when the window has room for them.
@@ -76,6 +91,7 @@ func (f *follower) bytesOf(r record.Range) int {
 func (f *follower) noteSynced(synced record.Offset) {
 	bytes := f.bytesOf(record.Range{From: f.synced, To: synced})
 	f.lane.window.Acked(bytes)
+	f.lane.acked = true
 	f.inFlight -= bytes
 	// After a rewind, the first copy of what is being sent again may be acknowledged.
 	f.synced, f.sent, f.stalledSweeps = synced, max(f.sent, synced), 0
@@ -98,6 +114,7 @@ func (l *Log) tickLanes(step time.Duration) {
 	for _, lane := range l.lanes {
 		if m := l.detector.View().Member(lane.node); !m.IsFormer() {
 			lane.window.Tick(step, m.Syncing)
+			lane.acked, lane.ackedLastTick = false, lane.acked
 			kept = append(kept, lane)
 		}
 	}

@@ -7,7 +7,7 @@
 //	lanes.go      as far as each one's window has room
 //	follower.go   take it from the writer, and acknowledge it once it is synced
 //	commit.go     commit what two replicas have synced
-//	state.go      apply it to the shard's App, and have the write answered
+//	apply.go      apply it to the shard's App (state.go), and have the write answered
 //
 // An epoch ends when policy.go finds a reason. A writer that can commit hands over (handover.go).
 // Otherwise recover.go drives four steps, and two more follow on every node that the new map reaches:
@@ -46,16 +46,20 @@ import (
 
 // An App is the state that a shard's records fold into.
 type App interface {
-	// Apply takes each committed record, in order.
+	// Apply takes each committed record, in order. Publish then gives those records to their watchers.
 	Apply(record.Entry)
-	// Unwatched reports whether applying an event would change nothing outside the shard, unless its offset is
-	// unsure. While that is so, several shards' events may be applied at once, on other threads. See parallel.go.
+	Publish()
+	// IsLocal reports whether Apply of a record would now change nothing outside the shard, unless its offset is
+	// unsure. Several shards' local records may be applied at once, on other threads. See apply.go.
+	IsLocal(record.Record) bool
+	// Unwatched reports whether Publish has nobody to tell.
 	Unwatched() bool
 	// Prefetch asks for the memory that Apply needs for any record. PrefetchApply comes two
 	// steps later, and asks for what it needs for one. Neither changes anything.
 	prefetch.Target
 	PrefetchApply(*prefetch.Queue, record.Record)
-	// PrefetchConfirming is the same for a probe, its answer or a sweep.
+	// These are the same for Publish, and for a probe, its answer or a sweep.
+	PrefetchPublish(*prefetch.Queue)
 	PrefetchConfirming(*prefetch.Queue)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
 	Checkpoint() (encode func() []Section)

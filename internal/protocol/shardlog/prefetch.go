@@ -49,6 +49,31 @@ func (l *Log) prefetchSynced(tails int) {
 	l.prefetches.Run()
 }
 
+// prefetchStoring prepares for storeAndSend. In a long turn, the first shards have left the cache again.
+func (l *Log) prefetchStoring() {
+	for _, s := range l.dirty.shards {
+		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchUnstored, 0)
+	}
+	l.prefetches.Run()
+}
+
+func (s *Shard) prefetchUnstored(*prefetch.Queue, uint64) {
+	prefetch.Value(s.writer)
+	if s.window.has(s.tail) {
+		first, second := s.window.entries.Parts(int(s.tail-s.window.start), s.window.entries.Len())
+		prefetch.Slice(first)
+		prefetch.Slice(second)
+	}
+}
+
+// prefetchAsking prepares for sending probes, and for what the App says beside them.
+func (l *Log) prefetchAsking() {
+	for _, s := range l.asking.shards {
+		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchParts, 0)
+	}
+	l.prefetches.Run()
+}
+
 func (l *Log) prefetchSweep() {
 	for _, s := range l.shards {
 		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchParts, 0)
@@ -58,7 +83,7 @@ func (l *Log) prefetchSweep() {
 
 // prefetchNextRecords is for a long run of committed records, of which earlier steps have asked for only the first.
 func (s *Shard) prefetchNextRecords() {
-	s.prefetchApplying(&s.log.prefetches, 0)
+	s.prefetchFolding(&s.log.prefetches, 0)
 	s.log.prefetches.Run()
 }
 
@@ -98,15 +123,16 @@ func (s *Shard) prefetchSyncing(*prefetch.Queue, uint64) {
 	prefetch.Value(s.writer)
 }
 
-// prefetchApplying prepares for applying and answering the first records below the commit.
-func (s *Shard) prefetchApplying(q *prefetch.Queue, _ uint64) { s.prefetchRun(q, true) }
-
-func (s *Shard) prefetchFolding(q *prefetch.Queue, _ uint64) {
-	s.prefetchRun(q, false)
+// prefetchPublishing prepares for publish.
+func (s *Shard) prefetchPublishing(q *prefetch.Queue, _ uint64) {
+	s.app.PrefetchPublish(q)
+	prefetch.Visit(q, s.writer, func(w *writer, q *prefetch.Queue, _ uint64) {
+		prefetch.Visit(q, w.inFlight, (*dedup.Writer).PrefetchAnswering, 0)
+	}, 0)
 }
 
-// prefetchRun gives its later steps the number of records.
-func (s *Shard) prefetchRun(q *prefetch.Queue, answers bool) {
+// prefetchFolding prepares for folding the first records below the commit. It gives its later steps their number.
+func (s *Shard) prefetchFolding(q *prefetch.Queue, _ uint64) {
 	from := s.state.applied
 	if s.commit <= from || !s.window.has(from) {
 		return
@@ -119,9 +145,9 @@ func (s *Shard) prefetchRun(q *prefetch.Queue, answers bool) {
 	prefetch.Value(s.dedup)
 	s.History.Prefetch(q)
 	s.app.Prefetch(q)
-	if s.writer != nil && answers {
-		prefetch.Visit(q, s.writer.inFlight, (*dedup.Writer).PrefetchSettling, uint64(to-from))
-	}
+	prefetch.Visit(q, s.writer, func(w *writer, q *prefetch.Queue, records uint64) {
+		prefetch.Visit(q, w.inFlight, (*dedup.Writer).PrefetchFolding, records)
+	}, uint64(to-from))
 	prefetch.Later(q, s, (*Shard).prefetchRecords, uint64(to-from))
 }
 

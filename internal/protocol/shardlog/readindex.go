@@ -96,6 +96,7 @@ func (l *Log) sendProbes() time.Duration {
 		return due
 	}
 	l.probes = probePace{lastAt: now, served: l.probes.waiting}
+	l.prefetchAsking()
 	l.asking.drain(func(s *Shard) {
 		if !s.open() {
 			return
@@ -105,7 +106,7 @@ func (l *Log) sendProbes() time.Duration {
 			asked = s.segment.Replicas[1:]
 		}
 		for _, r := range asked {
-			e := l.ToNode(r.Node, peer.Control)
+			e := l.ToNode(r.Node, l.probeLane(r.Node))
 			e.ReadIndexes = append(e.ReadIndexes, peer.ReadIndex{At: s.at(), Stamp: now})
 		}
 	})
@@ -132,7 +133,7 @@ func (s *Shard) answerReadIndex(from peer.Sender, probe peer.ReadIndex, ok bool)
 	if !ok {
 		return
 	}
-	e := s.log.To(from.Addr, peer.Control)
+	e := s.log.To(from.Addr, s.log.probeLane(from.Node))
 	e.ReadIndexAcks = append(e.ReadIndexAcks, peer.ReadIndexAck{
 		ReadIndex: probe, Applied: s.state.applied, Saved: s.saved(), Ready: s.Ready(),
 		ForkedIn: s.Info().Fork.Epoch,

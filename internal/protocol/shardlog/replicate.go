@@ -110,6 +110,7 @@ type storedTail struct {
 // writer sends them to its followers meanwhile.
 func (l *Log) storeAndSend() {
 	var commit pendingSync
+	l.prefetchStoring()
 	l.dirty.drain(func(s *Shard) {
 		if !s.open() {
 			return

@@ -77,6 +77,9 @@ func (s *Shard) Info() *shardmap.Shard { return s.log.Map.Shards[s.ID] }
 // Epoch returns the open epoch.
 func (s *Shard) Epoch() record.Epoch { return s.segment.Epoch }
 
+// Writer returns the open epoch's.
+func (s *Shard) Writer() shardmap.Replica { return s.segment.Writer() }
+
 // Applied returns the offset that the App's state is at.
 func (s *Shard) Applied() record.Offset { return s.state.applied }
 

@@ -13,8 +13,6 @@ type state struct {
 	applied record.Offset
 	// watched says that a subscription was live when records were last applied. deferred is set while the shard is in Log.deferred.
 	watched, deferred bool
-	// unsettledBelow is how far foldEvents has come without answering, or 0. It is set only within ApplyCommitted.
-	unsettledBelow record.Offset
 	// latestTime is the latest that any record has, in Unix milliseconds.
 	latestTime int64
 
@@ -50,14 +48,11 @@ type state struct {
 }
 
 // applyWindow applies the committed records that are in memory.
-func (s *Shard) applyWindow() {
-	for n := 0; s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied); n++ {
-		if n > 0 && n%prefetchedRecords == 0 {
-			s.prefetchNextRecords()
-		}
-		s.apply(s.window.at(s.state.applied), s.segment)
-	}
-	s.settleFreshness()
+func (s *Shard) applyWindow() { s.applyOthers(true) }
+
+// canApply reports whether the state's next record is committed and in memory.
+func (s *Shard) canApply() bool {
+	return s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied)
 }
 
 // fold takes the next committed record, which is in segment, into the state.
@@ -72,13 +67,24 @@ func (s *Shard) fold(e record.Entry, segment shardmap.Segment) {
 	s.state.latestTime = max(s.state.latestTime, e.Record.Fields().Time())
 	s.dedup.Apply(e)
 	s.app.Apply(e)
+	if w := s.writer; w != nil {
+		w.inFlight.Folded(e, s.Info().Unsure.Has(e.Offset))
+	}
 }
 
-// apply is fold, and answers the write that begins with the record.
+// apply is fold, and then publishes the record and answers the write that begins with it.
 func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.fold(e, segment)
+	s.app.PrefetchPublish(&s.log.prefetches)
+	s.log.prefetches.Run()
+	s.publish()
+}
+
+// publish tells watchers and writers of the records that have been folded.
+func (s *Shard) publish() {
+	s.app.Publish()
 	if w := s.writer; w != nil {
-		w.addPending(s.log, -w.inFlight.Settle(e, s.Info().Unsure.Has(e.Offset)))
+		w.addPending(s.log, -w.inFlight.AnswerFolded())
 	}
 }
 

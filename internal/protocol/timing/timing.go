@@ -175,6 +175,8 @@ const ApplyDelay = Tick
 const (
 	// ReadIndexGap is the least time between a node's probes, so that renewals which come close together share one.
 	ReadIndexGap = 2 * time.Millisecond
+	// ProbeRides is the longest that a follower may take over the records in flight, if probes are to go with them.
+	ProbeRides = 25 * time.Millisecond
 	// FollowerReadIndexGap is how often a follower that nobody reads from probes its writer.
 	FollowerReadIndexGap = 10 * Sweep
 	// ReadIndexTimeout is how long a renewal or a read waits for a confirmation.

@@ -48,6 +48,8 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{CampaignRetry + 2*CampaignStagger, LongestParking, "parked requests would be turned away during one election"},
 
 		{2 * Sweep, LongestGap, "a healthy writer would doubt itself, and its leases would never run down"},
+		{2 * ProbeRides, Sweep, "a probe that rides with records would be answered only after the next sweep's"},
+		{ApplyDelay, GapMargin, "a follower would still have records to apply when it suspects its writer"},
 		{ReadIndexGap, Sweep, "a writer would skip the probes of some sweeps"},
 		{LongestGap, ReadIndexTimeout, "renewals would fail for want of a quorum while their leases still ran down"},
 		{TokenTrust + TokenTrust/2, RevocationWait, "a node with a slow clock could take a token after its revocation has returned"},

@@ -25,7 +25,7 @@ func TestATurnVisitsOnlySoManyOfATokensSubscriptions(t *testing.T) {
 	for id := range uint64(crowd) {
 		hub.Subscribe(conn, 1, id, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<20)
 	}
-	hub.Publish(record.Entry{Epoch: 1, Record: event})
+	publish(hub, record.Entry{Epoch: 1, Record: event})
 	if visited := len(w.offered) + len(w.payers[1].queue); visited > most {
 		t.Errorf("for one record, one turn visited %d subscriptions", visited)
 	}
@@ -60,7 +60,7 @@ func TestACrowdMissesNothingThoughItIsVisitedOverManyTurns(t *testing.T) {
 	}
 	publish := func() {
 		log.length++
-		hub.Publish(record.Entry{Epoch: 1, Offset: log.length - 1, Record: event})
+		publish(hub, record.Entry{Epoch: 1, Offset: log.length - 1, Record: event})
 	}
 	turn := func() {
 		for range 100 {

@@ -53,6 +53,9 @@ type Hub struct {
 	alike   map[record.Filter]int
 	live    *index
 	touched touched
+	// matches has what Match has found since the last Publish, and matchedTo is the offset after its last record, or 0.
+	matches   []match
+	matchedTo record.Offset
 	// generation rises when all are to end, and subscribed says that there has been a new one since.
 	generation int
 	subscribed bool
@@ -66,13 +69,26 @@ func (w *Watches) NewHub(log Log) *Hub {
 // Alike returns how many subscriptions have a filter.
 func (h *Hub) Alike(f record.Filter) int { return h.alike[f] }
 
-// Publish gives a record that has just been applied to the live subscriptions.
-func (h *Hub) Publish(e record.Entry) {
+// A match is a record, and an audience that is to be offered it.
+type match struct {
+	record.Entry
+	cost     int
+	audience *audience
+}
+
+// mostMatches bounds those of a hub, but for one record's. Many tenants' audiences could otherwise fill the memory.
+const mostMatches = 1 << 10
+
+// MustPublish reports whether Publish must come before the next Match.
+func (h *Hub) MustPublish() bool { return len(h.matches) >= mostMatches }
+
+// Match finds the audiences of a record that has just been applied. It changes nothing but the hub.
+func (h *Hub) Match(e record.Entry) {
 	x := h.live
-	x.next = e.Offset + 1
+	h.matchedTo = e.Offset + 1
 	h.touched.note(e)
-	var entry published
-	offer := func(class record.Class, name []byte) {
+	cost := 0
+	find := func(class record.Class, name []byte) {
 		newest := x.newest.Get(keyOf(class, name))
 		if newest == nil {
 			return
@@ -81,11 +97,10 @@ func (h *Hub) Publish(e record.Entry) {
 			if a.dropped || !a.isFor(class, name) || a.filter.Machine != "" && !e.Record.IsCommandOf(a.filter.Machine) {
 				continue
 			}
-			if entry.Entry == nil {
-				entry.Entry = h.watches.Slabs.Entries.New(flat.Entry{Entry: e})
-				entry.cost = entry.Cost()
+			if cost == 0 {
+				cost = (&flat.Entry{Entry: e}).Cost()
 			}
-			h.offer(a, entry)
+			h.matches = append(h.matches, match{e, cost, a})
 		}
 	}
 	var byName, byPrefix record.Class
@@ -102,18 +117,48 @@ func (h *Hub) Publish(e record.Entry) {
 		return
 	}
 	name := e.Record.Name()
-	offer(byName, name)
+	find(byName, name)
 	for _, length := range x.prefixLengths {
 		if length <= len(name) {
-			offer(byPrefix, name[:length])
+			find(byPrefix, name[:length])
 		}
 	}
 	if byName != record.State {
-		offer(record.All, nil)
+		find(record.All, nil)
 	}
 }
 
-// Unwatched reports whether no subscription is live. Publish then changes nothing but the hub.
+// Publish gives the live subscriptions the records that have been matched.
+func (h *Hub) Publish() {
+	if h.matchedTo == 0 {
+		return
+	}
+	matches, next, x := h.matches, h.matchedTo, h.live
+	h.matchedTo = 0
+	var entry published
+	for i := range matches {
+		m := &matches[i]
+		if i > 0 && i%prefetchedMatches == 0 {
+			h.watches.prefetchOffers(matches[i:])
+		}
+		if m.audience.dropped {
+			continue
+		}
+		if entry.Entry == nil || entry.Offset != m.Offset {
+			entry = published{h.watches.Slabs.Entries.New(flat.Entry{Entry: m.Entry}), m.cost}
+			x.next = m.Offset + 1
+		}
+		h.offer(m.audience, entry)
+	}
+	x.next = next
+	clear(matches)
+	h.matches = matches[:0]
+	if cap(matches) > 2*mostMatches {
+		h.matches = nil
+	}
+}
+
+// Unwatched reports whether no subscription is live.
 func (h *Hub) Unwatched() bool { return h.live.size == 0 }
 
 // A published record is one that is being offered to subscriptions.

@@ -76,7 +76,7 @@ func TestSubscriptionsKeepTheirOrderAsOthersLeave(t *testing.T) {
 	for sub := range leaving {
 		sub.Cancel()
 	}
-	hub.Publish(record.Entry{Epoch: 1, Record: event})
+	publish(hub, record.Entry{Epoch: 1, Record: event})
 	if !slices.Equal(conn.served, want) {
 		t.Errorf("the record went to %v, want %v", conn.served, want)
 	}
@@ -87,7 +87,7 @@ func TestAChangeGoesToEveryPrefixOfItsServiceAndNoOther(t *testing.T) {
 	for id, prefix := range []string{"", "app/", "app/api", "app/api/", "api", "b"} {
 		hub.Subscribe(conn, 0, uint64(id), record.Filter{Class: record.Prefix, Name: prefix}, new(uint64), 1)
 	}
-	hub.Publish(record.Entry{Epoch: 1, Record: record.New(record.Registered, "app/api", record.Origin{}, false, nil)})
+	publish(hub, record.Entry{Epoch: 1, Record: record.New(record.Registered, "app/api", record.Origin{}, false, nil)})
 	if want := []uint64{0, 1, 2}; !slices.Equal(conn.served, want) {
 		t.Errorf("the change went to %v, want %v", conn.served, want)
 	}
@@ -108,7 +108,7 @@ func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 	}
 	for offset := range record.Offset(records) {
 		log.length++
-		hub.Publish(record.Entry{Epoch: 1, Offset: offset, Record: event})
+		publish(hub, record.Entry{Epoch: 1, Offset: offset, Record: event})
 	}
 	now := time.Hour
 	takeTurn(w, now)
@@ -123,4 +123,9 @@ func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 		log.pending, now = nil, now+timing.CatchUpStep
 		takeTurn(w, now)
 	}
+}
+
+func publish(hub *Hub, e record.Entry) {
+	hub.Match(e)
+	hub.Publish()
 }

@@ -12,8 +12,11 @@ import (
 // This file asks for the memory that publishing and flushing are about to need. It changes nothing.
 // Each step reads only what an earlier one has asked for. See package prefetch.
 
-// prefetchedSubscriptions bounds what is asked for of one audience, so that it stays in the cache.
-const prefetchedSubscriptions = 64
+// These bound what is asked for at a time of one audience and one hub, so that it stays in the cache.
+const (
+	prefetchedSubscriptions = 64
+	prefetchedMatches       = 32
+)
 
 // Prefetch implements prefetch.Target.
 func (h *Hub) Prefetch(q *prefetch.Queue) {
@@ -22,8 +25,8 @@ func (h *Hub) Prefetch(q *prefetch.Queue) {
 	}, 0)
 }
 
-// PrefetchPublish prepares for an event of a stream. It comes a step after Prefetch at the earliest.
-func (h *Hub) PrefetchPublish(q *prefetch.Queue, stream []byte) {
+// PrefetchMatch prepares for an event of a stream. It comes a step after Prefetch at the earliest.
+func (h *Hub) PrefetchMatch(q *prefetch.Queue, stream []byte) {
 	if h.touched.after != nil {
 		prefetch.Slice(h.touched.after[bucket(xxhash.Sum64(stream)):][:1])
 	}
@@ -41,7 +44,27 @@ func (x *index) prefetchSlot(q *prefetch.Queue, key uint64) {
 
 func (x *index) prefetchAudience(q *prefetch.Queue, key uint64) {
 	if newest := x.newest.Get(key); newest != nil {
-		prefetch.Visit(q, *newest, (*audience).prefetchList, 0)
+		prefetch.Visit(q, *newest, func(a *audience, _ *prefetch.Queue, _ uint64) { prefetch.String(a.filter.Name) }, 0)
+	}
+}
+
+// PrefetchPublish prepares for Publish.
+func (h *Hub) PrefetchPublish(q *prefetch.Queue) {
+	prefetch.Visit(q, h, func(h *Hub, q *prefetch.Queue, _ uint64) {
+		prefetch.Value(h.live)
+		prefetch.Slice(h.matches)
+		prefetch.Later(q, h, func(h *Hub, q *prefetch.Queue, _ uint64) { prefetchAudiences(q, h.matches) }, 0)
+	}, 0)
+}
+
+func (w *Watches) prefetchOffers(matches []match) {
+	prefetchAudiences(&w.prefetches, matches)
+	w.prefetches.Run()
+}
+
+func prefetchAudiences(q *prefetch.Queue, matches []match) {
+	for i := range matches[:min(len(matches), prefetchedMatches)] {
+		prefetch.Visit(q, matches[i].audience, (*audience).prefetchList, 0)
 	}
 }
 
@@ -49,7 +72,6 @@ func (a *audience) firstSlots() []slot { return a.slots[:min(len(a.slots), prefe
 
 func (a *audience) prefetchList(q *prefetch.Queue, _ uint64) {
 	if a.prefetched.First(q) {
-		prefetch.String(a.filter.Name)
 		prefetch.Slice(a.firstSlots())
 		prefetch.Later(q, a, (*audience).prefetchSubscriptions, 0)
 	}

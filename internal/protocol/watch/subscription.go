@@ -140,6 +140,7 @@ func (s *Subscription) ofEvents() bool {
 
 // goLive is for a subscription whose cursor is where the shard is applied to.
 func (s *Subscription) goLive() {
+	s.hub.Publish() // Its audience may have matches from before that cursor.
 	s.excused, s.strays, s.lookouts = nil, nil, nil
 	s.audience, s.hub.live.next = s.hub.live.audienceOf(s), s.next
 	s.audience.add(s, &s.inAudience)

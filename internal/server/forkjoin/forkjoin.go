@@ -11,7 +11,7 @@ import (
 
 const (
 	// recordsPerThread is about 100 µs of work. A thread that was woken for less would find it done.
-	recordsPerThread = 250
+	recordsPerThread = 128
 	// The caller spins for about as long as an item takes, since a sleep would take longer. Then it yields between looks.
 	spins = 1 << 14
 )

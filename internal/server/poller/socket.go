@@ -24,7 +24,7 @@ type Socket struct {
 	detached bool
 	// secured is set if TLS is layered on it.
 	secured bool
-	fd       int
+	fd      int
 	// allowance is what may still be read in this round.
 	allowance int
 	// mayHaveMore is set if the last read filled its buffer.
