@@ -10,7 +10,11 @@
 // either, so leaving one out or getting one wrong costs only time.
 package prefetch
 
-import "unsafe"
+import (
+	"iter"
+	"slices"
+	"unsafe"
+)
 
 // mostBytes bounds one request. The processor notices a longer sequential read by itself.
 const mostBytes = 1 << 10
@@ -101,6 +105,24 @@ func (q *Queue) Run() {
 	clear(q.steps)
 	q.steps = q.steps[:0]
 	q.runs++
+}
+
+// Each yields items in order. Before each few, it has Visit and Run prepare for them, so that a long list doesn't push its own start out of the cache.
+func Each[T any](q *Queue, items []*T, prepare func(*T, *Queue, uint64)) iter.Seq[*T] {
+	const few = 32
+	return func(yield func(*T) bool) {
+		for some := range slices.Chunk(items, few) {
+			for _, item := range some {
+				Visit(q, item, prepare, 0)
+			}
+			q.Run()
+			for _, item := range some {
+				if !yield(item) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // A Once lets a step skip a value that it has seen in the same Run.

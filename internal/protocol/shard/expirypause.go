@@ -35,7 +35,7 @@ type expiryPause struct {
 // findPauseReason gathers the evidence, and returns the reason to pause that all of the node's shards share, if any.
 func (set *Set) findPauseReason(now time.Duration) api.HoldReason {
 	var written []silence.Shard
-	for _, s := range set.shards {
+	for s := range set.sweep() {
 		if s.registry.Leases != nil {
 			written = append(written, s.registry.Leases)
 		}

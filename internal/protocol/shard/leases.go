@@ -77,7 +77,7 @@ func (s *shard) tryRenewal(r renewal) {
 // sweepLeases accounts for the time since the last sweep, and appends the expiries, marks and revivals that are due.
 func (set *Set) sweepLeases(now time.Duration) {
 	set.expiry.reason = set.findPauseReason(now)
-	for _, s := range set.shards {
+	for s := range set.sweep() {
 		if s.registry.Leases != nil {
 			s.sweepLeases(now)
 		}

@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"iter"
+
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
-// This file asks for the memory that appends are about to need. It changes nothing. See package prefetch.
+// This file asks for the memory that requests and sweeps are about to need. It changes nothing. See package prefetch.
 
 // PrefetchWrite implements session.Shards.
 func (set *Set) PrefetchWrite(q *prefetch.Queue, shard uint32, producer uint64) {
@@ -52,4 +55,12 @@ func (s *shard) prefetchLease(q *prefetch.Queue, incarnation uint64) {
 		prefetch.Value(s.Shard)
 	}
 	s.registry.PrefetchLease(q, incarnation)
+}
+
+// sweep yields every shard, with the memory that the slow timers look at.
+func (set *Set) sweep() iter.Seq[*shard] {
+	return prefetch.Each(&set.prefetches, set.shards, func(s *shard, q *prefetch.Queue, _ uint64) {
+		prefetch.Visit(q, s.Shard, func(s *shardlog.Shard, _ *prefetch.Queue, _ uint64) { prefetch.Value(s.Info()) }, 0)
+		s.registry.PrefetchLease(q, 0)
+	})
 }

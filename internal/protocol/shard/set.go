@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
@@ -76,13 +77,14 @@ type Set struct {
 	log    *shardlog.Log
 	shards []*shard
 
-	spare    spareWrite
-	served   served
-	waited   commitWaits
-	unnoted  []*shard // See commitnotes.go.
-	expiry   expiryPause
-	lockWait lockWait
-	loads    loads
+	prefetches prefetch.Queue
+	spare      spareWrite
+	served     served
+	waited     commitWaits
+	unnoted    []*shard // See commitnotes.go.
+	expiry     expiryPause
+	lockWait   lockWait
+	loads      loads
 
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
@@ -166,7 +168,7 @@ func (set *Set) Sweep(now time.Duration) {
 	set.sweepLeases(now)
 	set.outwaitLocks(now)
 	set.balance(now)
-	for _, s := range set.shards {
+	for s := range set.sweep() {
 		s.expireCuts(now)
 		s.expireParked(now)
 		s.sweepMachines(now)

@@ -30,6 +30,7 @@
 package shardlog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/prefetch"
@@ -58,7 +59,7 @@ type App interface {
 	// steps later, and asks for what it needs for one. Neither changes anything.
 	prefetch.Target
 	PrefetchApply(*prefetch.Queue, record.Record)
-	// These are the same for Publish, and for a probe, its answer or a sweep.
+	// These are the same for Publish, and for a probe or its answer.
 	PrefetchPublish(*prefetch.Queue)
 	PrefetchConfirming(*prefetch.Queue)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
@@ -266,11 +267,9 @@ func (l *Log) sweep(now time.Duration) {
 		lane.sharedBytes = 0
 	}
 	l.reclaimCheckpoints()
-	l.prefetchSweep()
 	budget := checkpointBytesPerSweep
-	for i := range l.shards {
-		// Starting somewhere new each time shares the checkpoints fairly.
-		s := l.shards[(i+l.sweeps)%len(l.shards)]
+	first := l.sweeps % len(l.shards) // Starting somewhere new each time shares the checkpoints fairly.
+	for s := range prefetch.Each(&l.prefetches, slices.Concat(l.shards[first:], l.shards[:first]), (*Shard).prefetchSweep) {
 		if !s.isReplica {
 			s.copyCheckpointIfDue()
 			continue
@@ -279,7 +278,9 @@ func (l *Log) sweep(now time.Duration) {
 		s.pollFollowers()
 		s.sweepProbes(now)
 		s.trimWindow()
-		s.catchUp()
+		if !s.state.deferred || !s.caughtUp || !s.canApply() {
+			s.catchUp()
+		}
 		s.sweepDedup(now)
 		if budget > 0 && s.saveIfDue(now) {
 			budget -= s.state.savedBytes + checkpointFileCost

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/placement"
@@ -44,7 +45,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
-	for _, s := range l.shards {
+	for s := range prefetch.Each(&l.prefetches, l.shards, (*Shard).prefetchReview) {
 		if s.recovery != nil || s.isDraining() {
 			continue
 		}

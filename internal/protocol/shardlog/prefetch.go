@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // This file asks for the memory that a batch of messages, syncs or writes is about to need. It changes
@@ -74,11 +75,26 @@ func (l *Log) prefetchAsking() {
 	l.prefetches.Run()
 }
 
-func (l *Log) prefetchSweep() {
-	for _, s := range l.shards {
-		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchParts, 0)
+// prefetchSweep asks for what a sweep looks at.
+func (s *Shard) prefetchSweep(q *prefetch.Queue, _ uint64) {
+	s.prefetchReview(q, 0)
+	s.History.Prefetch(q)
+	if s.isReplica {
+		prefetch.Value(s.dedup)
+		s.app.Prefetch(q)
 	}
-	l.prefetches.Run()
+}
+
+// prefetchReview asks for what placement looks at.
+func (s *Shard) prefetchReview(q *prefetch.Queue, _ uint64) {
+	prefetch.Slice(s.segment.Replicas)
+	prefetch.Visit(q, s.writer, func(w *writer, _ *prefetch.Queue, _ uint64) { prefetch.Value(w.inFlight) }, 0)
+	prefetch.Visit(q, s.Info(), func(info *shardmap.Shard, q *prefetch.Queue, _ uint64) {
+		prefetch.Slice(info.Homes)
+		prefetch.Visit(q, &info.Segments[len(info.Segments)-1], func(open *shardmap.Segment, _ *prefetch.Queue, _ uint64) {
+			prefetch.Slice(open.Replicas)
+		}, 0)
+	}, 0)
 }
 
 // prefetchNextRecords is for a long run of committed records, of which earlier steps have asked for only the first.
@@ -103,7 +119,7 @@ func (s *Shard) prefetchWriting(q *prefetch.Queue, producer uint64) {
 	}, producer)
 }
 
-// prefetchParts asks for what probes and sweeps look at.
+// prefetchParts asks for what probes look at.
 func (s *Shard) prefetchParts(q *prefetch.Queue, _ uint64) {
 	prefetch.Slice(s.segment.Replicas)
 	prefetch.Slice(s.freshness.waiters)
