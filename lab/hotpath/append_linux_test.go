@@ -220,9 +220,9 @@ func (l *load) cost() (c cost) {
 
 // The simulator has one thread. Here turns are large enough for several to apply events at once, so the race detector sees what they share.
 func TestLargeTurnsAreAppliedOnSeveralThreads(t *testing.T) {
-	l := newLoad(t, shape{clients: 16, streams: 1000, perRound: 2000})
+	l := newLoad(t, shape{clients: 16, streams: 1000, perRound: 2000, watched: true})
 	l.play(8000)
-	for range 20 { // Followers hear of the last commits in a tick.
+	for range 30 { // Followers hear of the last commits in a tick, and apply them in the next.
 		l.round(time.Millisecond)
 	}
 	for _, s := range l.servers {

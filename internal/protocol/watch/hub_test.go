@@ -129,3 +129,28 @@ func publish(hub *Hub, e record.Entry) {
 	hub.Match(e)
 	hub.Publish()
 }
+
+// A turn matches many records before it publishes any.
+func TestASubscriptionThatBeginsAfterAMatchIsNotOfferedIt(t *testing.T) {
+	log, w := new(slowLog), newWatches()
+	hub := w.NewHub(log)
+	subscribe := func() *subscriber {
+		s := &subscriber{t: t, window: 1 << 20, next: uint64(log.length)}
+		s.sub = hub.Subscribe(s, 0, 1, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<20)
+		return s
+	}
+	match := func() {
+		log.length++
+		hub.Match(record.Entry{Epoch: 1, Offset: log.length - 1, Record: event})
+	}
+	early := subscribe()
+	match()
+	match()
+	late := subscribe()
+	match()
+	hub.Publish()
+	takeTurn(w, time.Hour) // Each subscriber checks that it gets the next record and no other.
+	if early.next != 3 || late.next != 3 {
+		t.Errorf("the subscribers are at %d and %d, want both at 3", early.next, late.next)
+	}
+}

@@ -170,3 +170,39 @@ func TestAStreamsOwnAnswersAreBounded(t *testing.T) {
 		t.Errorf("it was closed for %q", why)
 	}
 }
+
+func TestHeldMessagesLeaveInOrderOnceTheyAreReleased(t *testing.T) {
+	steps := make(chan func(), 1)
+	p := startWith(t, func() {
+		if len(steps) > 0 {
+			(<-steps)()
+		}
+	})
+	client, accepted := socketPair(t)
+	c := adopt(t, p, accepted, Options{}, newHooks(nil))
+	expect := func(want string) {
+		t.Helper()
+		got, err := frame.Read(client, 100)
+		check(t, err)
+		if string(got) != want {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	}
+	steps <- func() {
+		c.Send(message("before"), 0)
+		c.Hold()
+		c.Send(message("held"), 0)
+	}
+	expect("before")
+	c.SendNow(message("passing"), 0)
+	expect("passing")
+	steps <- func() {
+		c.Send(message("held too"), 0)
+		c.Release()
+		c.Send(message("after"), 0)
+	}
+	expect("held")
+	expect("held too")
+	expect("after")
+	eventually(t, "nothing counted as unsent", c.Drained)
+}

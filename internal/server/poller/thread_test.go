@@ -216,3 +216,11 @@ func TestReplicationKeepsItsOrderWhileTheLinkThreadComesAndGoes(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLinkThreadJoinsSoonerWhenTheProtocolThreadWaitsForACPU(t *testing.T) {
+	var c crew
+	c.turns.load, c.links.load = 0.55, 0.13
+	if c.wantsLinkThread(1) || !c.wantsLinkThread(0.7) {
+		t.Errorf("it is wanted with a whole CPU: %v, and with 70%% of one: %v", c.wantsLinkThread(1), c.wantsLinkThread(0.7))
+	}
+}

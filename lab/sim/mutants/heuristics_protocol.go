@@ -227,6 +227,14 @@ var protocolHeuristics = []Heuristic{
 		story("TestRenewalsThatComeCloseTogetherShareProbes"), []Edit{
 			{"protocol/shardlog/readindex.go", "now < due &&", "false &&"},
 		}},
+	{"probes-ride", "probes take packets of their own beside those of the records",
+		story("TestProbesRideWithRecords"), []Edit{
+			{"protocol/shardlog/lanes.go", "if lane.node == node && lane.ackedLastTick", "if false && lane.ackedLastTick"},
+		}},
+	{"apply-delay", "a follower visits a shard for nearly every record",
+		story("TestAFollowerThatNobodyReadsFromAppliesInBulk"), []Edit{
+			{"protocol/shardlog/apply.go", "case st.watched ||", "case true ||"},
+		}},
 	{"lone-reads", "a caller who reads in a loop waits 2 ms for each read",
 		story("TestReadsInALoopWaitForNoOthers"), []Edit{
 			{"protocol/shardlog/readindex.go", "return p.hurried &&", "return false &&"},
