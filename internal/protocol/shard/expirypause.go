@@ -35,7 +35,7 @@ type expiryPause struct {
 // findPauseReason gathers the evidence, and returns the reason to pause that all of the node's shards share, if any.
 func (set *Set) findPauseReason(now time.Duration) api.HoldReason {
 	var written []silence.Shard
-	for _, s := range set.shards {
+	for s := range set.sweep() {
 		if s.registry.Leases != nil {
 			written = append(written, s.registry.Leases)
 		}
@@ -184,7 +184,10 @@ func (set *Set) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
 // expiry. It does so beside every confirmation, so that the warning is as fresh as the answer.
 func (set *Set) AnnounceHolds(e *peer.Envelope) {
 	set.eachConfirmed(e, func(s *shard, at peer.At) {
-		if reason := s.ExpiryHeld(); reason != "" && s.IsWriter() {
+		if !s.IsWriter() {
+			return
+		}
+		if reason := s.ExpiryHeld(); reason != "" {
 			e.ExpiryPauses = append(e.ExpiryPauses, peer.ExpiryPause{At: at, Reason: string(reason), Only: s.heldOnly()})
 		}
 	})
@@ -193,7 +196,7 @@ func (set *Set) AnnounceHolds(e *peer.Envelope) {
 // noteHolds takes what AnnounceHolds has said. It must come before the confirmations release any look-up.
 func (set *Set) noteHolds(e *peer.Envelope) {
 	note := func(at peer.At, reason api.HoldReason, only peer.Services) {
-		if s := set.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
+		if s := set.shards[at.Shard]; at.Epoch == s.Epoch() && s.Writer() == e.From.Replica() {
 			s.hearWriter(attestation{reason, at.Epoch, set.host.Now(), set.detector.Backlog(e.From.Node), only})
 		}
 	}

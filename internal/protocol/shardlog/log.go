@@ -7,7 +7,7 @@
 //	lanes.go      as far as each one's window has room
 //	follower.go   take it from the writer, and acknowledge it once it is synced
 //	commit.go     commit what two replicas have synced
-//	state.go      apply it to the shard's App, and have the write answered
+//	apply.go      apply it to the shard's App (state.go), and have the write answered
 //
 // An epoch ends when policy.go finds a reason. A writer that can commit hands over (handover.go).
 // Otherwise recover.go drives four steps, and two more follow on every node that the new map reaches:
@@ -30,6 +30,7 @@
 package shardlog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/prefetch"
@@ -46,15 +47,21 @@ import (
 
 // An App is the state that a shard's records fold into.
 type App interface {
-	// Apply takes each committed record, in order.
+	// Apply takes each committed record, in order. Publish then gives those records to their watchers.
 	Apply(record.Entry)
-	// Unwatched reports whether applying an event would change nothing outside the shard, unless its offset is
-	// unsure. While that is so, several shards' events may be applied at once, on other threads. See parallel.go.
+	Publish()
+	// IsLocal reports whether Apply of a record would now change nothing outside the shard, unless its offset is
+	// unsure. Several shards' local records may be applied at once, on other threads. See apply.go.
+	IsLocal(record.Record) bool
+	// Unwatched reports whether Publish has nobody to tell.
 	Unwatched() bool
 	// Prefetch asks for the memory that Apply needs for any record. PrefetchApply comes two
 	// steps later, and asks for what it needs for one. Neither changes anything.
 	prefetch.Target
 	PrefetchApply(*prefetch.Queue, record.Record)
+	// These are the same for Publish, and for a probe or its answer.
+	PrefetchPublish(*prefetch.Queue)
+	PrefetchConfirming(*prefetch.Queue)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
 	Checkpoint() (encode func() []Section)
 	// Decode may be called outside a turn, and changes nothing. restore then replaces
@@ -260,11 +267,9 @@ func (l *Log) sweep(now time.Duration) {
 		lane.sharedBytes = 0
 	}
 	l.reclaimCheckpoints()
-	l.prefetchSweep()
 	budget := checkpointBytesPerSweep
-	for i := range l.shards {
-		// Starting somewhere new each time shares the checkpoints fairly.
-		s := l.shards[(i+l.sweeps)%len(l.shards)]
+	first := l.sweeps % len(l.shards) // Starting somewhere new each time shares the checkpoints fairly.
+	for s := range prefetch.Each(&l.prefetches, slices.Concat(l.shards[first:], l.shards[:first]), (*Shard).prefetchSweep) {
 		if !s.isReplica {
 			s.copyCheckpointIfDue()
 			continue
@@ -273,7 +278,9 @@ func (l *Log) sweep(now time.Duration) {
 		s.pollFollowers()
 		s.sweepProbes(now)
 		s.trimWindow()
-		s.catchUp()
+		if !s.state.deferred || !s.caughtUp || !s.canApply() {
+			s.catchUp()
+		}
 		s.sweepDedup(now)
 		if budget > 0 && s.saveIfDue(now) {
 			budget -= s.state.savedBytes + checkpointFileCost
