@@ -4,7 +4,10 @@ import "time"
 
 // BackupFormat is the newest format of a backup. It rises when a reader of the last one would drop or misread something,
 // in a BackupPart or in the states that OpReadCut gives.
-const BackupFormat = 4
+const BackupFormat = 5
+
+// PlainBackupFormat is that of a backup without timers, which release 0.4.0 reads too.
+const PlainBackupFormat = 4
 
 // These are the look-ups by which a backup cuts all shards at one moment. Each takes a Cut. An answer's epoch
 // and offset say where the shard was cut. The last two are CONFLICT if the node no longer has the cut.

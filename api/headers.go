@@ -82,3 +82,19 @@ func cutHeader(b []byte) (name, value, rest []byte, ok bool) {
 	}
 	return name, value, b[n+m:], true
 }
+
+// WithHeader returns a copy of encoded headers with one more, whose name they must not have.
+func WithHeader(encoded []byte, name, value string) []byte {
+	later := encoded
+	for {
+		other, _, rest, ok := cutHeader(later)
+		if !ok || string(other) > name {
+			break
+		}
+		later = rest
+	}
+	with := make([]byte, 0, len(encoded)+len(name)+len(value)+4)
+	with = append(with, encoded[:len(encoded)-len(later)]...)
+	with = protowire.AppendString(protowire.AppendString(with, name), value)
+	return append(with, later...)
+}

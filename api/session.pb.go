@@ -73,6 +73,8 @@ const (
 	Code_FENCED Code = 21
 	// The incarnation has expired or was deregistered.
 	Code_NO_LEASE Code = 7
+	// The timer to cancel is not pending.
+	Code_NO_TIMER Code = 76
 	// A newer incarnation holds the instance's name.
 	Code_REPLACED Code = 8
 	// The shard has no room for more registrations or saved cursors, or the token
@@ -123,6 +125,7 @@ var (
 		20:  "OVERTAKEN",
 		21:  "FENCED",
 		7:   "NO_LEASE",
+		76:  "NO_TIMER",
 		8:   "REPLACED",
 		45:  "STATE_FULL",
 		70:  "KEY_REUSED",
@@ -152,6 +155,7 @@ var (
 		"OVERTAKEN":    20,
 		"FENCED":       21,
 		"NO_LEASE":     7,
+		"NO_TIMER":     76,
 		"REPLACED":     8,
 		"STATE_FULL":   45,
 		"KEY_REUSED":   70,
@@ -328,7 +332,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Tokens_Descendants int32
@@ -378,7 +382,7 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Response_Limit int32
@@ -431,7 +435,7 @@ func (x Response_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Limit.Descriptor instead.
 func (Response_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Entry_Kind int32
@@ -501,7 +505,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -988,7 +992,7 @@ type Write struct {
 	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	// Appends these events at consecutive offsets, all or none.
 	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
-	// With events or a deletion: only if the stream's last event is at offset if_next - 1, or, for 0, if
+	// With events, a deletion or a timer: only if the stream's last event is at offset if_next - 1, or, for 0, if
 	// it is new or deleted. Otherwise CONFLICT, or TRIMMED if both that offset and the stream are forgotten.
 	IfNext *uint64 `protobuf:"varint,8,opt,name=if_next,json=ifNext,proto3,oneof" json:"if_next,omitempty"`
 	// Starts a new incarnation, numbered offset + 1, which replaces any other. Count its
@@ -1357,6 +1361,85 @@ func (x *Command) GetArgs() []byte {
 	return nil
 }
 
+// A TimerChange is the arguments of OpSetTimer, and with only its id those of OpCancelTimer.
+type TimerChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in SetTimerRequest. With after_ms, at_ms is 0.
+	AtMs    int64   `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	AfterMs *uint64 `protobuf:"varint,3,opt,name=after_ms,json=afterMs,proto3,oneof" json:"after_ms,omitempty"`
+	Data    []byte  `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// As in Write, and without TimerHeader.
+	Headers       []byte `protobuf:"bytes,5,opt,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerChange) Reset() {
+	*x = TimerChange{}
+	mi := &file_api_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerChange) ProtoMessage() {}
+
+func (x *TimerChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
+func (*TimerChange) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TimerChange) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *TimerChange) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *TimerChange) GetAfterMs() uint64 {
+	if x != nil && x.AfterMs != nil {
+		return *x.AfterMs
+	}
+	return 0
+}
+
+func (x *TimerChange) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *TimerChange) GetHeaders() []byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 // A Fence is a lock's fencing token.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1369,7 +1452,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1464,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1477,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fence) GetLock() string {
@@ -1423,7 +1506,7 @@ type FenceChange struct {
 
 func (x *FenceChange) Reset() {
 	*x = FenceChange{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1518,7 @@ func (x *FenceChange) String() string {
 func (*FenceChange) ProtoMessage() {}
 
 func (x *FenceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1531,7 @@ func (x *FenceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
 func (*FenceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceChange) GetOfCursor() bool {
@@ -1477,7 +1560,7 @@ type KeptFence struct {
 
 func (x *KeptFence) Reset() {
 	*x = KeptFence{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1572,7 @@ func (x *KeptFence) String() string {
 func (*KeptFence) ProtoMessage() {}
 
 func (x *KeptFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1585,7 @@ func (x *KeptFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFence.ProtoReflect.Descriptor instead.
 func (*KeptFence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeptFence) GetName() string {
@@ -1543,7 +1626,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1638,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1651,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Want) GetLeast() uint32 {
@@ -1603,7 +1686,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1698,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1711,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetProducer() uint64 {
@@ -1681,7 +1764,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1776,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1789,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Renew) GetService() string {
@@ -1757,7 +1840,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1852,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1865,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -1833,7 +1916,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1928,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1941,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -1942,7 +2025,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2037,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2050,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cut) GetBackup() uint64 {
@@ -2016,7 +2099,7 @@ type Arc struct {
 
 func (x *Arc) Reset() {
 	*x = Arc{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2111,7 @@ func (x *Arc) String() string {
 func (*Arc) ProtoMessage() {}
 
 func (x *Arc) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2124,7 @@ func (x *Arc) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arc.ProtoReflect.Descriptor instead.
 func (*Arc) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arc) GetStart() uint64 {
@@ -2093,7 +2176,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2188,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2201,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -2246,7 +2329,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2341,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2354,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -2433,7 +2516,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2528,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2541,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -2700,7 +2783,7 @@ type NamespaceChange struct {
 
 func (x *NamespaceChange) Reset() {
 	*x = NamespaceChange{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2795,7 @@ func (x *NamespaceChange) String() string {
 func (*NamespaceChange) ProtoMessage() {}
 
 func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2808,7 @@ func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChange.ProtoReflect.Descriptor instead.
 func (*NamespaceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceChange) GetId() uint64 {
@@ -2763,7 +2846,7 @@ type NamespaceTable struct {
 
 func (x *NamespaceTable) Reset() {
 	*x = NamespaceTable{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2858,7 @@ func (x *NamespaceTable) String() string {
 func (*NamespaceTable) ProtoMessage() {}
 
 func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2871,7 @@ func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceTable.ProtoReflect.Descriptor instead.
 func (*NamespaceTable) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceTable) GetRevision() uint64 {
@@ -2837,7 +2920,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2932,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2945,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2916,7 +2999,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3011,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3024,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -3000,7 +3083,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3095,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3108,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -3096,7 +3179,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3191,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3204,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -3310,7 +3393,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3405,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3418,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3744,7 +3827,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3839,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3852,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -3864,7 +3947,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3959,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3972,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Instance) GetService() string {
@@ -4027,7 +4110,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4122,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4135,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -4084,7 +4167,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4179,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4192,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -4179,7 +4262,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4274,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4287,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *History) GetId() uint64 {
@@ -4238,7 +4321,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4333,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4346,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -4394,15 +4477,16 @@ type NodeStatus struct {
 	// How far this machine's clock is ahead of the median of the members' clocks.
 	ClockSkewMs int64 `protobuf:"zigzag64,270,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	// As in StatusResponse and NodeSummary.
-	ClusterVersion       uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	NewestClusterVersion uint32 `protobuf:"varint,181,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
+	ClusterVersion       uint32       `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	NewestClusterVersion uint32       `protobuf:"varint,181,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
+	Timers               *TimerCounts `protobuf:"bytes,320,opt,name=timers,proto3" json:"timers,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4498,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4511,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{32}
+	return file_api_session_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -4815,6 +4899,13 @@ func (x *NodeStatus) GetNewestClusterVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetTimers() *TimerCounts {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -4837,7 +4928,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4940,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4953,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{33}
+	return file_api_session_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -4973,7 +5064,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5076,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5089,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{34}
+	return file_api_session_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -5099,7 +5190,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5202,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5215,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{35}
+	return file_api_session_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -5172,7 +5263,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5275,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5288,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{36}
+	return file_api_session_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -5247,7 +5338,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5350,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5272,7 +5363,7 @@ func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe_Part.ProtoReflect.Descriptor instead.
 func (*Subscribe_Part) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Subscribe_Part) GetShard() uint32 {
@@ -5314,7 +5405,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[38]
+	mi := &file_api_session_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5326,7 +5417,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[38]
+	mi := &file_api_session_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5339,7 +5430,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -5457,7 +5548,14 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_time_ms\";\n" +
 	"\aCommand\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x12\x12\n" +
-	"\x04args\x18\x02 \x01(\fR\x04args\"1\n" +
+	"\x04args\x18\x02 \x01(\fR\x04args\"\x8d\x01\n" +
+	"\vTimerChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1e\n" +
+	"\bafter_ms\x18\x03 \x01(\x04H\x00R\aafterMs\x88\x01\x01\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
+	"\aheaders\x18\x05 \x01(\fR\aheadersB\v\n" +
+	"\t_after_ms\"1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"B\n" +
@@ -5810,7 +5908,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x9e\x11\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xd1\x11\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5879,7 +5977,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x14next_token_expiry_ms\x18\xa8\x01 \x01(\x03R\x11nextTokenExpiryMs\x12#\n" +
 	"\rclock_skew_ms\x18\x8e\x02 \x01(\x12R\vclockSkewMs\x12(\n" +
 	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x125\n" +
-	"\x16newest_cluster_version\x18\xb5\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
+	"\x16newest_cluster_version\x18\xb5\x01 \x01(\rR\x14newestClusterVersion\x121\n" +
+	"\x06timers\x18\xc0\x02 \x01(\v2\x18.tideline.v1.TimerCountsR\x06timers\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x02\n" +
@@ -5921,7 +6020,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xf8\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\x86\x03\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -5937,6 +6036,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\x15\x12\f\n" +
 	"\bNO_LEASE\x10\a\x12\f\n" +
+	"\bNO_TIMER\x10L\x12\f\n" +
 	"\bREPLACED\x10\b\x12\x0e\n" +
 	"\n" +
 	"STATE_FULL\x10-\x12\x0e\n" +
@@ -5974,7 +6074,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),                   // 0: tideline.v1.Code
 	(Restart)(0),                // 1: tideline.v1.Restart
@@ -5988,134 +6088,137 @@ var file_api_session_proto_goTypes = []any{
 	(*Hello)(nil),               // 9: tideline.v1.Hello
 	(*Write)(nil),               // 10: tideline.v1.Write
 	(*Command)(nil),             // 11: tideline.v1.Command
-	(*Fence)(nil),               // 12: tideline.v1.Fence
-	(*FenceChange)(nil),         // 13: tideline.v1.FenceChange
-	(*KeptFence)(nil),           // 14: tideline.v1.KeptFence
-	(*Want)(nil),                // 15: tideline.v1.Want
-	(*Offer)(nil),               // 16: tideline.v1.Offer
-	(*Renew)(nil),               // 17: tideline.v1.Renew
-	(*Filter)(nil),              // 18: tideline.v1.Filter
-	(*Lookup)(nil),              // 19: tideline.v1.Lookup
-	(*Cut)(nil),                 // 20: tideline.v1.Cut
-	(*Arc)(nil),                 // 21: tideline.v1.Arc
-	(*Scan)(nil),                // 22: tideline.v1.Scan
-	(*Subscribe)(nil),           // 23: tideline.v1.Subscribe
-	(*Admin)(nil),               // 24: tideline.v1.Admin
-	(*NamespaceChange)(nil),     // 25: tideline.v1.NamespaceChange
-	(*NamespaceTable)(nil),      // 26: tideline.v1.NamespaceTable
-	(*Order)(nil),               // 27: tideline.v1.Order
-	(*Tokens)(nil),              // 28: tideline.v1.Tokens
-	(*TokenList)(nil),           // 29: tideline.v1.TokenList
-	(*Token)(nil),               // 30: tideline.v1.Token
-	(*Response)(nil),            // 31: tideline.v1.Response
-	(*Entry)(nil),               // 32: tideline.v1.Entry
-	(*Instance)(nil),            // 33: tideline.v1.Instance
-	(*Instances)(nil),           // 34: tideline.v1.Instances
-	(*Routes)(nil),              // 35: tideline.v1.Routes
-	(*History)(nil),             // 36: tideline.v1.History
-	(*Route)(nil),               // 37: tideline.v1.Route
-	(*NodeStatus)(nil),          // 38: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),        // 39: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),         // 40: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),       // 41: tideline.v1.SegmentStatus
-	(*Loss)(nil),                // 42: tideline.v1.Loss
-	(*Subscribe_Part)(nil),      // 43: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),         // 44: tideline.v1.Order.Party
-	nil,                         // 45: tideline.v1.Response.CursorsEntry
-	nil,                         // 46: tideline.v1.Instance.MetaEntry
-	nil,                         // 47: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),              // 48: tideline.v1.RunAck
-	(*GroupRef)(nil),            // 49: tideline.v1.GroupRef
-	(*BackupPart_Page)(nil),     // 50: tideline.v1.BackupPart.Page
-	(*SetNamespaceRequest)(nil), // 51: tideline.v1.SetNamespaceRequest
-	(*Namespace)(nil),           // 52: tideline.v1.Namespace
-	(*BackupPart_Floor)(nil),    // 53: tideline.v1.BackupPart.Floor
-	(*Run)(nil),                 // 54: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 55: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 56: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 57: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 58: tideline.v1.Problem
+	(*TimerChange)(nil),         // 12: tideline.v1.TimerChange
+	(*Fence)(nil),               // 13: tideline.v1.Fence
+	(*FenceChange)(nil),         // 14: tideline.v1.FenceChange
+	(*KeptFence)(nil),           // 15: tideline.v1.KeptFence
+	(*Want)(nil),                // 16: tideline.v1.Want
+	(*Offer)(nil),               // 17: tideline.v1.Offer
+	(*Renew)(nil),               // 18: tideline.v1.Renew
+	(*Filter)(nil),              // 19: tideline.v1.Filter
+	(*Lookup)(nil),              // 20: tideline.v1.Lookup
+	(*Cut)(nil),                 // 21: tideline.v1.Cut
+	(*Arc)(nil),                 // 22: tideline.v1.Arc
+	(*Scan)(nil),                // 23: tideline.v1.Scan
+	(*Subscribe)(nil),           // 24: tideline.v1.Subscribe
+	(*Admin)(nil),               // 25: tideline.v1.Admin
+	(*NamespaceChange)(nil),     // 26: tideline.v1.NamespaceChange
+	(*NamespaceTable)(nil),      // 27: tideline.v1.NamespaceTable
+	(*Order)(nil),               // 28: tideline.v1.Order
+	(*Tokens)(nil),              // 29: tideline.v1.Tokens
+	(*TokenList)(nil),           // 30: tideline.v1.TokenList
+	(*Token)(nil),               // 31: tideline.v1.Token
+	(*Response)(nil),            // 32: tideline.v1.Response
+	(*Entry)(nil),               // 33: tideline.v1.Entry
+	(*Instance)(nil),            // 34: tideline.v1.Instance
+	(*Instances)(nil),           // 35: tideline.v1.Instances
+	(*Routes)(nil),              // 36: tideline.v1.Routes
+	(*History)(nil),             // 37: tideline.v1.History
+	(*Route)(nil),               // 38: tideline.v1.Route
+	(*NodeStatus)(nil),          // 39: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),        // 40: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),         // 41: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),       // 42: tideline.v1.SegmentStatus
+	(*Loss)(nil),                // 43: tideline.v1.Loss
+	(*Subscribe_Part)(nil),      // 44: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),         // 45: tideline.v1.Order.Party
+	nil,                         // 46: tideline.v1.Response.CursorsEntry
+	nil,                         // 47: tideline.v1.Instance.MetaEntry
+	nil,                         // 48: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),              // 49: tideline.v1.RunAck
+	(*GroupRef)(nil),            // 50: tideline.v1.GroupRef
+	(*BackupPart_Page)(nil),     // 51: tideline.v1.BackupPart.Page
+	(*SetNamespaceRequest)(nil), // 52: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 53: tideline.v1.Namespace
+	(*BackupPart_Floor)(nil),    // 54: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 55: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 56: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 57: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 58: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 59: tideline.v1.Problem
+	(*TimerCounts)(nil),         // 60: tideline.v1.TimerCounts
 }
 var file_api_session_proto_depIdxs = []int32{
 	9,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
 	10, // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	17, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	19, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	22, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	23, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	48, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
-	24, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	28, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	15, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	16, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	18, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	20, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	23, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	24, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	49, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	25, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	29, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	16, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	17, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
 	8,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
 	7,  // 12: tideline.v1.Request.notice_exchange:type_name -> tideline.v1.NoticeExchange
-	33, // 13: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	33, // 14: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	33, // 15: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	12, // 16: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	13, // 17: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	34, // 13: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	34, // 14: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	34, // 15: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	13, // 16: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	14, // 17: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
 	11, // 18: tideline.v1.Write.command:type_name -> tideline.v1.Command
-	12, // 19: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	13, // 19: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
 	2,  // 20: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	18, // 21: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	19, // 21: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
 	11, // 22: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	21, // 23: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
-	18, // 24: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	18, // 25: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	43, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	49, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
-	21, // 28: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
-	42, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	27, // 30: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	27, // 31: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	50, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
-	42, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
-	25, // 34: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	40, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	51, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	52, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	44, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	30, // 39: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	22, // 23: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
+	19, // 24: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	19, // 25: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	44, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	50, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	22, // 28: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
+	43, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	28, // 30: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	28, // 31: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	51, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
+	43, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
+	26, // 34: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
+	41, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	52, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	53, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	45, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	31, // 39: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
 	3,  // 40: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	30, // 41: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	31, // 41: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
 	0,  // 42: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	32, // 43: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	33, // 43: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 44: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	42, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
-	42, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
-	53, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	45, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	14, // 49: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	43, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
+	43, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
+	54, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	46, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	15, // 49: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
 	0,  // 50: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	54, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	35, // 52: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	38, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	29, // 54: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	55, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	36, // 52: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	39, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	30, // 54: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
 	4,  // 55: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	26, // 56: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	27, // 56: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
 	7,  // 57: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
 	5,  // 58: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	46, // 59: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	33, // 60: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	37, // 61: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	36, // 62: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	39, // 63: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	40, // 64: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	42, // 65: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	47, // 66: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	55, // 67: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	26, // 68: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	56, // 69: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	57, // 70: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	58, // 71: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	41, // 72: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	42, // 73: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	47, // 59: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	34, // 60: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	38, // 61: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	37, // 62: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	40, // 63: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	41, // 64: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	43, // 65: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	48, // 66: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	56, // 67: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	27, // 68: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	57, // 69: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	58, // 70: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	59, // 71: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	60, // 72: tideline.v1.NodeStatus.timers:type_name -> tideline.v1.TimerCounts
+	42, // 73: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	43, // 74: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -6127,23 +6230,24 @@ func file_api_session_proto_init() {
 	file_api_tideline_proto_init()
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
 //   OUT_OF_RANGE         the cluster has forgotten the event that if_last names
-//   NOT_FOUND            the registration has expired or was deregistered
+//   NOT_FOUND            the registration has expired or was deregistered, or the timer is not pending
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
 //   UNAUTHENTICATED      the token is missing, wrong or revoked
@@ -302,7 +302,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type AppendRequest struct {
@@ -1890,6 +1890,508 @@ func (x *DeleteStreamRequest) GetForce() bool {
 	return false
 }
 
+type SetTimerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// A name, as that of a stream is. Each stream has its own.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to When:
+	//
+	//	*SetTimerRequest_AtMs
+	//	*SetTimerRequest_AfterMs
+	When isSetTimerRequest_When `protobuf_oneof:"when"`
+	// The event's payload, of up to 32 KiB.
+	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// As in AppendRequest, but for the name "timer".
+	Headers map[string]string `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in AppendRequest. A timer's event moves the stream's head, so with this a repeated call can't set a fired timer again.
+	IfLast *string `protobuf:"bytes,7,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	// The stream's fence, which is checked now and not when the timer fires. See FENCES above.
+	Fence *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See SEEN above. The revision of the timer that you replace will do.
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTimerRequest) Reset() {
+	*x = SetTimerRequest{}
+	mi := &file_api_tideline_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTimerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTimerRequest) ProtoMessage() {}
+
+func (x *SetTimerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTimerRequest.ProtoReflect.Descriptor instead.
+func (*SetTimerRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetTimerRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *SetTimerRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetTimerRequest) GetWhen() isSetTimerRequest_When {
+	if x != nil {
+		return x.When
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetAtMs() int64 {
+	if x != nil {
+		if x, ok := x.When.(*SetTimerRequest_AtMs); ok {
+			return x.AtMs
+		}
+	}
+	return 0
+}
+
+func (x *SetTimerRequest) GetAfterMs() uint64 {
+	if x != nil {
+		if x, ok := x.When.(*SetTimerRequest_AfterMs); ok {
+			return x.AfterMs
+		}
+	}
+	return 0
+}
+
+func (x *SetTimerRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetIfLast() string {
+	if x != nil && x.IfLast != nil {
+		return *x.IfLast
+	}
+	return ""
+}
+
+func (x *SetTimerRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
+func (x *SetTimerRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type isSetTimerRequest_When interface {
+	isSetTimerRequest_When()
+}
+
+type SetTimerRequest_AtMs struct {
+	// In Unix milliseconds. A time in the past fires at once.
+	AtMs int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3,oneof"`
+}
+
+type SetTimerRequest_AfterMs struct {
+	// From when the stream's shard takes this call, by the cluster's clocks.
+	AfterMs uint64 `protobuf:"varint,4,opt,name=after_ms,json=afterMs,proto3,oneof"`
+}
+
+func (*SetTimerRequest_AtMs) isSetTimerRequest_When() {}
+
+func (*SetTimerRequest_AfterMs) isSetTimerRequest_When() {}
+
+type CancelTimerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// These four are as in SetTimerRequest.
+	IfLast        *string       `protobuf:"bytes,7,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	Fence         *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	Seen          *uint64       `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Force         bool          `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTimerRequest) Reset() {
+	*x = CancelTimerRequest{}
+	mi := &file_api_tideline_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTimerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTimerRequest) ProtoMessage() {}
+
+func (x *CancelTimerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTimerRequest.ProtoReflect.Descriptor instead.
+func (*CancelTimerRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CancelTimerRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *CancelTimerRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelTimerRequest) GetIfLast() string {
+	if x != nil && x.IfLast != nil {
+		return *x.IfLast
+	}
+	return ""
+}
+
+func (x *CancelTimerRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *CancelTimerRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
+func (x *CancelTimerRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type ListTimersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Neither lists all.
+	//
+	// Types that are valid to be assigned to Source:
+	//
+	//	*ListTimersRequest_Prefix
+	//	*ListTimersRequest_Stream
+	Source isListTimersRequest_Source `protobuf_oneof:"source"`
+	// The next of the page before.
+	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// The most timers to return: 1,000 by default, and at most 10,000. A page also ends at about 1 MiB.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// After a loss, list what is left instead of failing with DATA_LOSS.
+	IncludeUnsure bool `protobuf:"varint,5,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTimersRequest) Reset() {
+	*x = ListTimersRequest{}
+	mi := &file_api_tideline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTimersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTimersRequest) ProtoMessage() {}
+
+func (x *ListTimersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTimersRequest.ProtoReflect.Descriptor instead.
+func (*ListTimersRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListTimersRequest) GetSource() isListTimersRequest_Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ListTimersRequest) GetPrefix() string {
+	if x != nil {
+		if x, ok := x.Source.(*ListTimersRequest_Prefix); ok {
+			return x.Prefix
+		}
+	}
+	return ""
+}
+
+func (x *ListTimersRequest) GetStream() string {
+	if x != nil {
+		if x, ok := x.Source.(*ListTimersRequest_Stream); ok {
+			return x.Stream
+		}
+	}
+	return ""
+}
+
+func (x *ListTimersRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListTimersRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListTimersRequest) GetIncludeUnsure() bool {
+	if x != nil {
+		return x.IncludeUnsure
+	}
+	return false
+}
+
+type isListTimersRequest_Source interface {
+	isListTimersRequest_Source()
+}
+
+type ListTimersRequest_Prefix struct {
+	// Of the streams' names.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3,oneof"`
+}
+
+type ListTimersRequest_Stream struct {
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3,oneof"`
+}
+
+func (*ListTimersRequest_Prefix) isListTimersRequest_Source() {}
+
+func (*ListTimersRequest_Stream) isListTimersRequest_Source() {}
+
+type ListTimersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There may be none, even if there is a next.
+	Timers []*Timer `protobuf:"bytes,1,rep,name=timers,proto3" json:"timers,omitempty"`
+	// Where to go on, or empty after the last page.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTimersResponse) Reset() {
+	*x = ListTimersResponse{}
+	mi := &file_api_tideline_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTimersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTimersResponse) ProtoMessage() {}
+
+func (x *ListTimersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTimersResponse.ProtoReflect.Descriptor instead.
+func (*ListTimersResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListTimersResponse) GetTimers() []*Timer {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *ListTimersResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// A Timer is one that is pending.
+type Timer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// When it is due, in Unix milliseconds.
+	AtMs    int64             `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Data    []byte            `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Headers map[string]string `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// That of the write which set it.
+	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A loss may have undone its cancellation, its replacement or its event.
+	Unsure        bool `protobuf:"varint,7,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timer) Reset() {
+	*x = Timer{}
+	mi := &file_api_tideline_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timer) ProtoMessage() {}
+
+func (x *Timer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timer.ProtoReflect.Descriptor instead.
+func (*Timer) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Timer) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Timer) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Timer) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Timer) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Timer) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *Timer) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Timer) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Source:
@@ -1933,7 +2435,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2447,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2460,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetSource() isWatchRequest_Source {
@@ -2142,7 +2644,7 @@ type Subset struct {
 
 func (x *Subset) Reset() {
 	*x = Subset{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2656,7 @@ func (x *Subset) String() string {
 func (*Subset) ProtoMessage() {}
 
 func (x *Subset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2669,7 @@ func (x *Subset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subset.ProtoReflect.Descriptor instead.
 func (*Subset) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Subset) GetKey() string {
@@ -2237,7 +2739,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2751,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2764,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -2452,7 +2954,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2966,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2979,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Registration) GetService() string {
@@ -2601,7 +3103,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +3115,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +3128,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -2689,7 +3191,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3203,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3216,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -2747,7 +3249,7 @@ type DrainInstanceRequest struct {
 
 func (x *DrainInstanceRequest) Reset() {
 	*x = DrainInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3261,7 @@ func (x *DrainInstanceRequest) String() string {
 func (*DrainInstanceRequest) ProtoMessage() {}
 
 func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3274,7 @@ func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainInstanceRequest.ProtoReflect.Descriptor instead.
 func (*DrainInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrainInstanceRequest) GetService() string {
@@ -2824,7 +3326,7 @@ type EvictInstanceRequest struct {
 
 func (x *EvictInstanceRequest) Reset() {
 	*x = EvictInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3338,7 @@ func (x *EvictInstanceRequest) String() string {
 func (*EvictInstanceRequest) ProtoMessage() {}
 
 func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3351,7 @@ func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictInstanceRequest.ProtoReflect.Descriptor instead.
 func (*EvictInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EvictInstanceRequest) GetService() string {
@@ -2894,7 +3396,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3408,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3421,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -2958,7 +3460,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3472,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3485,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 type RenewManyRequest struct {
@@ -2998,7 +3500,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3512,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3525,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -3053,7 +3555,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3567,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3580,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -3125,7 +3627,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3639,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3652,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -3261,7 +3763,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3775,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3788,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -3367,7 +3869,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3881,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3894,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -3453,7 +3955,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3967,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3980,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -3502,7 +4004,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +4016,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +4029,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -3561,7 +4063,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +4075,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +4088,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -3633,7 +4135,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +4147,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +4160,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3793,7 +4295,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +4307,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +4320,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Problem) GetKind() string {
@@ -3854,7 +4356,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4368,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4381,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HotStream) GetStream() string {
@@ -3917,7 +4419,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4431,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4444,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4002,7 +4504,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4516,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4529,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4101,7 +4603,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4615,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4628,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4215,13 +4717,15 @@ type NodeSummary struct {
 	Archive *ArchiveStatus `protobuf:"bytes,230,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The newest cluster version that its binary knows.
 	NewestClusterVersion uint32 `protobuf:"varint,180,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of the shards that it writes.
+	Timers        *TimerCounts `protobuf:"bytes,320,opt,name=timers,proto3" json:"timers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4737,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4750,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -4452,9 +4956,87 @@ func (x *NodeSummary) GetNewestClusterVersion() uint32 {
 	return 0
 }
 
+func (x *NodeSummary) GetTimers() *TimerCounts {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+type TimerCounts struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Pending uint64                 `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Those of them that have been due for over a second, and for how long the oldest has.
+	Overdue   uint64 `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	OverdueMs uint64 `protobuf:"varint,3,opt,name=overdue_ms,json=overdueMs,proto3" json:"overdue_ms,omitempty"`
+	// Why some of those wait, if not just for their turn.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerCounts) Reset() {
+	*x = TimerCounts{}
+	mi := &file_api_tideline_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerCounts) ProtoMessage() {}
+
+func (x *TimerCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerCounts.ProtoReflect.Descriptor instead.
+func (*TimerCounts) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *TimerCounts) GetPending() uint64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
+func (x *TimerCounts) GetOverdue() uint64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
+func (x *TimerCounts) GetOverdueMs() uint64 {
+	if x != nil {
+		return x.OverdueMs
+	}
+	return 0
+}
+
+func (x *TimerCounts) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest format of which the caller keeps every part and field. Below 4, the call is refused.
+	// Below 5, it fails if the cluster has timers.
 	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4462,7 +5044,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +5056,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +5069,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -4508,6 +5090,7 @@ type BackupPart struct {
 	//	*BackupPart_End_
 	//	*BackupPart_Fence
 	//	*BackupPart_State_
+	//	*BackupPart_Timer
 	Part          isBackupPart_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4515,7 +5098,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +5110,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +5123,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -4604,6 +5187,15 @@ func (x *BackupPart) GetState() *BackupPart_State {
 	return nil
 }
 
+func (x *BackupPart) GetTimer() *BackupPart_State {
+	if x != nil {
+		if x, ok := x.Part.(*BackupPart_Timer); ok {
+			return x.Timer
+		}
+	}
+	return nil
+}
+
 type isBackupPart_Part interface {
 	isBackupPart_Part()
 }
@@ -4632,6 +5224,11 @@ type BackupPart_State_ struct {
 	State *BackupPart_State `protobuf:"bytes,5,opt,name=state,proto3,oneof"`
 }
 
+type BackupPart_Timer struct {
+	// A pending timer. Only a backup of format 5 has any.
+	Timer *BackupPart_State `protobuf:"bytes,6,opt,name=timer,proto3,oneof"`
+}
+
 func (*BackupPart_Header_) isBackupPart_Part() {}
 
 func (*BackupPart_Cursor) isBackupPart_Part() {}
@@ -4643,6 +5240,8 @@ func (*BackupPart_End_) isBackupPart_Part() {}
 func (*BackupPart_Fence) isBackupPart_Part() {}
 
 func (*BackupPart_State_) isBackupPart_Part() {}
+
+func (*BackupPart_Timer) isBackupPart_Part() {}
 
 // To use a group, a token needs the rights to read and write its name, and to read its streams.
 type Group struct {
@@ -4664,7 +5263,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +5275,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +5288,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Group) GetGroup() string {
@@ -4742,7 +5341,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +5353,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +5366,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 type ConsumeRequest struct {
@@ -4800,7 +5399,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +5411,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +5424,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -4938,7 +5537,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5549,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5562,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Batch) GetMember() string {
@@ -5046,7 +5645,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5657,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5670,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5119,7 +5718,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5730,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5743,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5167,7 +5766,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5778,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5791,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -5245,7 +5844,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5856,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5869,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -5293,7 +5892,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5904,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5917,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -5379,7 +5978,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5990,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +6003,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -5485,7 +6084,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +6096,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +6109,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -5564,7 +6163,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +6175,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +6188,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -5636,7 +6235,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +6247,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +6260,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -5689,7 +6288,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +6300,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +6313,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -5764,7 +6363,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +6375,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +6388,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -5822,7 +6421,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +6433,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +6446,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -5870,7 +6469,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +6481,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +6494,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -5935,7 +6534,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6546,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6559,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6054,7 +6653,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6665,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6678,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6126,7 +6725,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6138,7 +6737,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6151,7 +6750,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6172,7 +6771,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6783,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6796,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -6230,7 +6829,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6242,7 +6841,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6255,7 +6854,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Value) GetKey() string {
@@ -6302,7 +6901,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6913,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6926,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -6366,7 +6965,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6378,7 +6977,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6391,7 +6990,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -6514,7 +7113,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +7125,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +7138,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -6647,7 +7246,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6659,7 +7258,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6672,7 +7271,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 type NamespacesRequest struct {
@@ -6685,7 +7284,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6697,7 +7296,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6710,7 +7309,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -6732,7 +7331,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +7343,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +7356,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -6804,7 +7403,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +7415,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +7428,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -6930,7 +7529,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6942,7 +7541,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6955,7 +7554,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7006,7 +7605,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7018,7 +7617,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7031,7 +7630,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -7098,7 +7697,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7110,7 +7709,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7123,7 +7722,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -7173,7 +7772,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7185,7 +7784,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7198,7 +7797,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -7260,7 +7859,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7871,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7884,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -7393,7 +7992,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +8004,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +8017,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -7473,7 +8072,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7485,7 +8084,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7498,7 +8097,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -7575,7 +8174,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7587,7 +8186,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7600,7 +8199,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -7642,7 +8241,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7654,7 +8253,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7667,7 +8266,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -7700,7 +8299,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7712,7 +8311,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7725,7 +8324,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -7773,7 +8372,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7785,7 +8384,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7798,7 +8397,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -7946,7 +8545,56 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\xd1\x03\n" +
+	"\x05_seen\"\x9d\x03\n" +
+	"\x0fSetTimerRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x15\n" +
+	"\x05at_ms\x18\x03 \x01(\x03H\x00R\x04atMs\x12\x1b\n" +
+	"\bafter_ms\x18\x04 \x01(\x04H\x00R\aafterMs\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12C\n" +
+	"\aheaders\x18\x06 \x03(\v2).tideline.v1.SetTimerRequest.HeadersEntryR\aheaders\x12\x1c\n" +
+	"\aif_last\x18\a \x01(\tH\x01R\x06ifLast\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x02R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05force\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x06\n" +
+	"\x04whenB\n" +
+	"\n" +
+	"\b_if_lastB\a\n" +
+	"\x05_seen\"\xcf\x01\n" +
+	"\x12CancelTimerRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +
+	"\aif_last\x18\a \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
+	"\n" +
+	"\b_if_lastB\a\n" +
+	"\x05_seen\"\xa4\x01\n" +
+	"\x11ListTimersRequest\x12\x18\n" +
+	"\x06prefix\x18\x01 \x01(\tH\x00R\x06prefix\x12\x18\n" +
+	"\x06stream\x18\x02 \x01(\tH\x00R\x06stream\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0einclude_unsure\x18\x05 \x01(\bR\rincludeUnsureB\b\n" +
+	"\x06source\"T\n" +
+	"\x12ListTimersResponse\x12*\n" +
+	"\x06timers\x18\x01 \x03(\v2\x12.tideline.v1.TimerR\x06timers\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x83\x02\n" +
+	"\x05Timer\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x129\n" +
+	"\aheaders\x18\x05 \x03(\v2\x1f.tideline.v1.Timer.HeadersEntryR\aheaders\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x03\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -8170,7 +8818,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbb\b\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xee\b\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -8202,12 +8850,19 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0foldest_check_ms\x18\xa0\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
 	"\x0fscrub_period_ms\x18\xa1\x01 \x01(\x04R\rscrubPeriodMs\x125\n" +
 	"\aarchive\x18\xe6\x01 \x01(\v2\x1a.tideline.v1.ArchiveStatusR\aarchive\x125\n" +
-	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
+	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x121\n" +
+	"\x06timers\x18\xc0\x02 \x01(\v2\x18.tideline.v1.TimerCountsR\x06timers\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
+	"\vTimerCounts\x12\x18\n" +
+	"\apending\x18\x01 \x01(\x04R\apending\x12\x18\n" +
+	"\aoverdue\x18\x02 \x01(\x04R\aoverdue\x12\x1d\n" +
+	"\n" +
+	"overdue_ms\x18\x03 \x01(\x04R\toverdueMs\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"'\n" +
 	"\rBackupRequest\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"\xce\x0e\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\x85\x0f\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -8215,7 +8870,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\v2\x1c.tideline.v1.BackupPart.PageH\x00R\x04page\x12/\n" +
 	"\x03end\x18\x04 \x01(\v2\x1b.tideline.v1.BackupPart.EndH\x00R\x03end\x121\n" +
 	"\x05fence\x18\x14 \x01(\v2\x19.tideline.v1.FenceRequestH\x00R\x05fence\x125\n" +
-	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x1a\x8b\x01\n" +
+	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x125\n" +
+	"\x05timer\x18\x06 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05timer\x1a\x8b\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x17\n" +
@@ -8501,7 +9157,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\xff\x18\n" +
+	"\x04TRIM\x10\x022\xe0\x1a\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -8557,7 +9213,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06Delete\x12\x1a.tideline.v1.DeleteRequest\x1a\x1a.tideline.v1.WriteResponse\x122\n" +
 	"\x03Get\x12\x17.tideline.v1.GetRequest\x1a\x12.tideline.v1.Value\x12A\n" +
 	"\n" +
-	"ListValues\x12\x1e.tideline.v1.ListValuesRequest\x1a\x13.tideline.v1.ValuesB$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"ListValues\x12\x1e.tideline.v1.ListValuesRequest\x1a\x13.tideline.v1.Values\x12D\n" +
+	"\bSetTimer\x12\x1c.tideline.v1.SetTimerRequest\x1a\x1a.tideline.v1.WriteResponse\x12J\n" +
+	"\vCancelTimer\x12\x1f.tideline.v1.CancelTimerRequest\x1a\x1a.tideline.v1.WriteResponse\x12M\n" +
+	"\n" +
+	"ListTimers\x12\x1e.tideline.v1.ListTimersRequest\x1a\x1f.tideline.v1.ListTimersResponseB$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_tideline_proto_rawDescOnce sync.Once
@@ -8572,7 +9232,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -8596,240 +9256,261 @@ var file_api_tideline_proto_goTypes = []any{
 	(*StreamInfo)(nil),                  // 19: tideline.v1.StreamInfo
 	(*TrimStreamRequest)(nil),           // 20: tideline.v1.TrimStreamRequest
 	(*DeleteStreamRequest)(nil),         // 21: tideline.v1.DeleteStreamRequest
-	(*WatchRequest)(nil),                // 22: tideline.v1.WatchRequest
-	(*Subset)(nil),                      // 23: tideline.v1.Subset
-	(*Event)(nil),                       // 24: tideline.v1.Event
-	(*Registration)(nil),                // 25: tideline.v1.Registration
-	(*RegisterRequest)(nil),             // 26: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),            // 27: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),        // 28: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),        // 29: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),                // 30: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),               // 31: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),            // 32: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),               // 33: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),             // 34: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),            // 35: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),           // 36: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),           // 37: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),          // 38: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),               // 39: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),              // 40: tideline.v1.StatusResponse
-	(*Problem)(nil),                     // 41: tideline.v1.Problem
-	(*HotStream)(nil),                   // 42: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 43: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 44: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 45: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 46: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),               // 47: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 48: tideline.v1.BackupPart
-	(*Group)(nil),                       // 49: tideline.v1.Group
-	(*GroupChanged)(nil),                // 50: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 51: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 52: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 53: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 54: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 55: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 56: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 57: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 58: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 59: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 60: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 61: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 62: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 63: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 64: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 65: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 66: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 67: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 68: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 69: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 70: tideline.v1.Value
-	(*Values)(nil),                      // 71: tideline.v1.Values
-	(*Namespace)(nil),                   // 72: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 73: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 74: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 75: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 76: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 77: tideline.v1.ArchiveStatus
-	nil,                                 // 78: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                 // 79: tideline.v1.Event.HeadersEntry
-	nil,                                 // 80: tideline.v1.Registration.MetaEntry
-	nil,                                 // 81: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 82: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 83: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 84: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 85: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 86: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 87: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 88: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 89: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 90: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 91: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 92: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 93: tideline.v1.LockQueue.Holder
+	(*SetTimerRequest)(nil),             // 22: tideline.v1.SetTimerRequest
+	(*CancelTimerRequest)(nil),          // 23: tideline.v1.CancelTimerRequest
+	(*ListTimersRequest)(nil),           // 24: tideline.v1.ListTimersRequest
+	(*ListTimersResponse)(nil),          // 25: tideline.v1.ListTimersResponse
+	(*Timer)(nil),                       // 26: tideline.v1.Timer
+	(*WatchRequest)(nil),                // 27: tideline.v1.WatchRequest
+	(*Subset)(nil),                      // 28: tideline.v1.Subset
+	(*Event)(nil),                       // 29: tideline.v1.Event
+	(*Registration)(nil),                // 30: tideline.v1.Registration
+	(*RegisterRequest)(nil),             // 31: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),            // 32: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),        // 33: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),        // 34: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),                // 35: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),               // 36: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),            // 37: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),               // 38: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),             // 39: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 40: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),           // 41: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),           // 42: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),          // 43: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),               // 44: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),              // 45: tideline.v1.StatusResponse
+	(*Problem)(nil),                     // 46: tideline.v1.Problem
+	(*HotStream)(nil),                   // 47: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 48: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 49: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 50: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 51: tideline.v1.NodeSummary
+	(*TimerCounts)(nil),                 // 52: tideline.v1.TimerCounts
+	(*BackupRequest)(nil),               // 53: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 54: tideline.v1.BackupPart
+	(*Group)(nil),                       // 55: tideline.v1.Group
+	(*GroupChanged)(nil),                // 56: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 57: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 58: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 59: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 60: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 61: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 62: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 63: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 64: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 65: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 66: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 67: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 68: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 69: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 70: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 71: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 72: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 73: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 74: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 75: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 76: tideline.v1.Value
+	(*Values)(nil),                      // 77: tideline.v1.Values
+	(*Namespace)(nil),                   // 78: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 79: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 80: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 81: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 82: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 83: tideline.v1.ArchiveStatus
+	nil,                                 // 84: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                 // 85: tideline.v1.SetTimerRequest.HeadersEntry
+	nil,                                 // 86: tideline.v1.Timer.HeadersEntry
+	nil,                                 // 87: tideline.v1.Event.HeadersEntry
+	nil,                                 // 88: tideline.v1.Registration.MetaEntry
+	nil,                                 // 89: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 90: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 91: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 92: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 93: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 94: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 95: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 96: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 97: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 98: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 99: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 100: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 101: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	78,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	25,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	84,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	30,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
 	2,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
 	13,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
 	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	24,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	29,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
 	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	23,  // 10: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
-	1,   // 11: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	25,  // 12: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	25,  // 13: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	79,  // 14: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	70,  // 15: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	80,  // 16: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	25,  // 17: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	10,  // 18: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	30,  // 19: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	25,  // 20: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	81,  // 21: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	23,  // 22: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	25,  // 23: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	3,   // 24: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	46,  // 25: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	41,  // 26: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	42,  // 27: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	72,  // 28: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	43,  // 29: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	44,  // 30: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	58,  // 31: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	45,  // 32: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	82,  // 33: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	77,  // 34: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	83,  // 35: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	84,  // 36: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	87,  // 37: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	89,  // 38: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 39: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	85,  // 40: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	90,  // 41: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	24,  // 42: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	92,  // 43: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	57,  // 44: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	58,  // 45: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	59,  // 46: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	93,  // 47: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 48: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 49: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	70,  // 50: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 51: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 52: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	72,  // 53: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	72,  // 54: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	86,  // 55: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	24,  // 56: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	88,  // 57: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 58: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 59: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 60: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	72,  // 61: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	91,  // 62: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 63: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 64: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 65: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 66: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 67: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 68: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 69: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	22,  // 70: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	26,  // 71: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	30,  // 72: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	32,  // 73: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	32,  // 74: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	33,  // 75: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	30,  // 76: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	28,  // 77: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	29,  // 78: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	34,  // 79: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	34,  // 80: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	36,  // 81: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	37,  // 82: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 83: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 84: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 85: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 86: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	73,  // 87: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	75,  // 88: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	39,  // 89: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	47,  // 90: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	51,  // 91: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	53,  // 92: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	55,  // 93: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	49,  // 94: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	49,  // 95: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	49,  // 96: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	49,  // 97: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	60,  // 98: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	60,  // 99: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	60,  // 100: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	62,  // 101: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	62,  // 102: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	64,  // 103: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	64,  // 104: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	66,  // 105: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	67,  // 106: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	68,  // 107: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	69,  // 108: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 109: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 110: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 111: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 112: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 113: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 114: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 115: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	24,  // 116: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	27,  // 117: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	31,  // 118: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 119: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 120: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 121: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 122: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 123: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 124: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	35,  // 125: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	35,  // 126: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 127: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	38,  // 128: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 129: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 130: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 131: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 132: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	74,  // 133: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	76,  // 134: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	40,  // 135: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	48,  // 136: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	52,  // 137: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	54,  // 138: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	56,  // 139: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	50,  // 140: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 141: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 142: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 143: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 144: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	61,  // 145: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	61,  // 146: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	63,  // 147: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 148: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	65,  // 149: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	65,  // 150: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 151: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 152: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	70,  // 153: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	71,  // 154: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	109, // [109:155] is the sub-list for method output_type
-	63,  // [63:109] is the sub-list for method input_type
-	63,  // [63:63] is the sub-list for extension type_name
-	63,  // [63:63] is the sub-list for extension extendee
-	0,   // [0:63] is the sub-list for field type_name
+	85,  // 10: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
+	3,   // 11: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 12: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	26,  // 13: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
+	86,  // 14: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
+	28,  // 15: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	1,   // 16: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	30,  // 17: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	30,  // 18: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	87,  // 19: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	76,  // 20: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	88,  // 21: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	30,  // 22: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	10,  // 23: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	35,  // 24: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	30,  // 25: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	89,  // 26: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	28,  // 27: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	30,  // 28: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	3,   // 29: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	51,  // 30: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	46,  // 31: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	47,  // 32: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	78,  // 33: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	48,  // 34: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	49,  // 35: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	64,  // 36: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	50,  // 37: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	90,  // 38: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	83,  // 39: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	52,  // 40: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
+	91,  // 41: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	92,  // 42: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	95,  // 43: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	97,  // 44: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 45: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	93,  // 46: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	93,  // 47: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
+	98,  // 48: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	29,  // 49: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	100, // 50: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	63,  // 51: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	64,  // 52: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	65,  // 53: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	101, // 54: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 55: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 56: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	76,  // 57: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 58: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 59: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	78,  // 60: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	78,  // 61: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	94,  // 62: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	29,  // 63: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	96,  // 64: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	96,  // 65: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	96,  // 66: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	96,  // 67: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	78,  // 68: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	99,  // 69: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 70: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 71: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 72: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 73: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 74: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 75: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 76: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	27,  // 77: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	31,  // 78: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	35,  // 79: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	37,  // 80: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	37,  // 81: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	38,  // 82: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	35,  // 83: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	33,  // 84: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	34,  // 85: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	39,  // 86: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	39,  // 87: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	41,  // 88: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	42,  // 89: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 90: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 91: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 92: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 93: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	79,  // 94: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	81,  // 95: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	44,  // 96: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	53,  // 97: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	57,  // 98: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	59,  // 99: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	61,  // 100: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	55,  // 101: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	55,  // 102: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	55,  // 103: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	55,  // 104: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	66,  // 105: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	66,  // 106: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	66,  // 107: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	68,  // 108: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	68,  // 109: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	70,  // 110: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	70,  // 111: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	72,  // 112: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	73,  // 113: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	74,  // 114: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	75,  // 115: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	22,  // 116: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	23,  // 117: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	24,  // 118: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	10,  // 119: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 120: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 121: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 122: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 123: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 124: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 125: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	29,  // 126: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	32,  // 127: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	36,  // 128: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 129: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 130: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 131: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 132: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 133: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 134: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	40,  // 135: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	40,  // 136: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 137: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	43,  // 138: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 139: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 140: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 141: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 142: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	80,  // 143: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	82,  // 144: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	45,  // 145: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	54,  // 146: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	58,  // 147: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	60,  // 148: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	62,  // 149: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	56,  // 150: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	56,  // 151: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	56,  // 152: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	56,  // 153: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	67,  // 154: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	67,  // 155: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	67,  // 156: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	69,  // 157: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 158: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	71,  // 159: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	71,  // 160: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 161: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 162: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	76,  // 163: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	77,  // 164: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	10,  // 165: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	10,  // 166: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	25,  // 167: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	119, // [119:168] is the sub-list for method output_type
+	70,  // [70:119] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -8849,6 +9530,15 @@ func file_api_tideline_proto_init() {
 	}
 	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[20].OneofWrappers = []any{
+		(*SetTimerRequest_AtMs)(nil),
+		(*SetTimerRequest_AfterMs)(nil),
+	}
+	file_api_tideline_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[22].OneofWrappers = []any{
+		(*ListTimersRequest_Prefix)(nil),
+		(*ListTimersRequest_Stream)(nil),
+	}
+	file_api_tideline_proto_msgTypes[25].OneofWrappers = []any{
 		(*WatchRequest_Stream)(nil),
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
@@ -8856,49 +9546,50 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Streams)(nil),
 		(*WatchRequest_Values)(nil),
 	}
-	file_api_tideline_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[37].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[46].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[52].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
 		(*BackupPart_End_)(nil),
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
+		(*BackupPart_Timer)(nil),
 	}
-	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[70].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[77].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[90].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   92,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,7 @@
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
 //   OUT_OF_RANGE         the cluster has forgotten the event that if_last names
-//   NOT_FOUND            the registration has expired or was deregistered
+//   NOT_FOUND            the registration has expired or was deregistered, or the timer is not pending
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
 //   UNAUTHENTICATED      the token is missing, wrong or revoked
@@ -200,6 +200,9 @@ const (
 	Tideline_Delete_FullMethodName         = "/tideline.v1.Tideline/Delete"
 	Tideline_Get_FullMethodName            = "/tideline.v1.Tideline/Get"
 	Tideline_ListValues_FullMethodName     = "/tideline.v1.Tideline/ListValues"
+	Tideline_SetTimer_FullMethodName       = "/tideline.v1.Tideline/SetTimer"
+	Tideline_CancelTimer_FullMethodName    = "/tideline.v1.Tideline/CancelTimer"
+	Tideline_ListTimers_FullMethodName     = "/tideline.v1.Tideline/ListTimers"
 )
 
 // TidelineClient is the client API for Tideline service.
@@ -313,6 +316,14 @@ type TidelineClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*Value, error)
 	// ListValues returns those under a prefix, in order of key. Watch follows them.
 	ListValues(ctx context.Context, in *ListValuesRequest, opts ...grpc.CallOption) (*Values, error)
+	// SetTimer has the cluster append one event to a stream when a time has come: once, and never early. The event
+	// has the header "timer", with the id. To replace a pending timer of that stream and id, see SEEN above.
+	SetTimer(ctx context.Context, in *SetTimerRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// CancelTimer succeeds only if the timer will not fire. It needs seen or force, as above.
+	// NOT_FOUND says that no such timer is pending: it has fired, was cancelled, or was never set.
+	CancelTimer(ctx context.Context, in *CancelTimerRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// ListTimers returns a page of the pending timers, in order of stream and id.
+	ListTimers(ctx context.Context, in *ListTimersRequest, opts ...grpc.CallOption) (*ListTimersResponse, error)
 }
 
 type tidelineClient struct {
@@ -834,6 +845,36 @@ func (c *tidelineClient) ListValues(ctx context.Context, in *ListValuesRequest, 
 	return out, nil
 }
 
+func (c *tidelineClient) SetTimer(ctx context.Context, in *SetTimerRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_SetTimer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) CancelTimer(ctx context.Context, in *CancelTimerRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_CancelTimer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) ListTimers(ctx context.Context, in *ListTimersRequest, opts ...grpc.CallOption) (*ListTimersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTimersResponse)
+	err := c.cc.Invoke(ctx, Tideline_ListTimers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TidelineServer is the server API for Tideline service.
 // All implementations must embed UnimplementedTidelineServer
 // for forward compatibility.
@@ -945,6 +986,14 @@ type TidelineServer interface {
 	Get(context.Context, *GetRequest) (*Value, error)
 	// ListValues returns those under a prefix, in order of key. Watch follows them.
 	ListValues(context.Context, *ListValuesRequest) (*Values, error)
+	// SetTimer has the cluster append one event to a stream when a time has come: once, and never early. The event
+	// has the header "timer", with the id. To replace a pending timer of that stream and id, see SEEN above.
+	SetTimer(context.Context, *SetTimerRequest) (*WriteResponse, error)
+	// CancelTimer succeeds only if the timer will not fire. It needs seen or force, as above.
+	// NOT_FOUND says that no such timer is pending: it has fired, was cancelled, or was never set.
+	CancelTimer(context.Context, *CancelTimerRequest) (*WriteResponse, error)
+	// ListTimers returns a page of the pending timers, in order of stream and id.
+	ListTimers(context.Context, *ListTimersRequest) (*ListTimersResponse, error)
 	mustEmbedUnimplementedTidelineServer()
 }
 
@@ -1092,6 +1141,15 @@ func (UnimplementedTidelineServer) Get(context.Context, *GetRequest) (*Value, er
 }
 func (UnimplementedTidelineServer) ListValues(context.Context, *ListValuesRequest) (*Values, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListValues not implemented")
+}
+func (UnimplementedTidelineServer) SetTimer(context.Context, *SetTimerRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetTimer not implemented")
+}
+func (UnimplementedTidelineServer) CancelTimer(context.Context, *CancelTimerRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelTimer not implemented")
+}
+func (UnimplementedTidelineServer) ListTimers(context.Context, *ListTimersRequest) (*ListTimersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTimers not implemented")
 }
 func (UnimplementedTidelineServer) mustEmbedUnimplementedTidelineServer() {}
 func (UnimplementedTidelineServer) testEmbeddedByValue()                  {}
@@ -1885,6 +1943,60 @@ func _Tideline_ListValues_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tideline_SetTimer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetTimerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).SetTimer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_SetTimer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).SetTimer(ctx, req.(*SetTimerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_CancelTimer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelTimerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).CancelTimer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_CancelTimer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).CancelTimer(ctx, req.(*CancelTimerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_ListTimers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTimersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).ListTimers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_ListTimers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).ListTimers(ctx, req.(*ListTimersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tideline_ServiceDesc is the grpc.ServiceDesc for Tideline service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -2047,6 +2159,18 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListValues",
 			Handler:    _Tideline_ListValues_Handler,
+		},
+		{
+			MethodName: "SetTimer",
+			Handler:    _Tideline_SetTimer_Handler,
+		},
+		{
+			MethodName: "CancelTimer",
+			Handler:    _Tideline_CancelTimer_Handler,
+		},
+		{
+			MethodName: "ListTimers",
+			Handler:    _Tideline_ListTimers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

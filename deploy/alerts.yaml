@@ -188,6 +188,13 @@ groups:
         annotations:
           summary: "Events may have been gone before the group {{ $labels.group }} got to them. Add members, or retain events for longer."
 
+      - alert: TidelineTimersOverdue
+        expr: max by (job) (tideline_timers_overdue_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some timers are over a minute late. `tideline status` says what they wait for."
+
       - alert: TidelineSlowCommits
         expr: histogram_quantile(0.99, rate(tideline_commit_wait_seconds_bucket[5m])) > 0.1
         for: 10m

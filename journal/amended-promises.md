@@ -261,3 +261,7 @@ These lines stand as they were, so the runs count as breaches. Only the pages ha
 - **Old:** Under overload, renewals, reads and watches pass rationed appends, and tenants take turns.
 - **New:** Under overload, renewals, small reads and current watches pass rationed appends, and tenants take turns. Other reads and watches give way to appends, and never stop.
 - **Why:** weaker for readers, as had been asked: twelve of them cut appends to a fifth, so [bulk flows now give way first](one-budget.md).
+
+## 162 to 172: timers
+
+These lines are new, and change no earlier one. See [durable timers](timers.md).

@@ -201,13 +201,16 @@ func (c secureCluster) httpWays() (ways []way) {
 	add(writesApp, "/v1/save-cursor", `{"name": "app/c"}`)
 	add(writesApp, "/v1/raise-fence", `{"stream": "app/s", "fence": {"lock": "job", "token": 1}}`)
 	add(writesApp, "/v1/remove-fence", `{"cursor_name": "app/c", "fence": {"lock": "job", "token": 1}, "force": true}`)
+	add(writesApp, "/v1/set-timer", `{"stream": "app/s", "id": "t", "after_ms": 3600000, "force": true}`)
+	add(writesApp, "/v1/cancel-timer", `{"stream": "app/s", "id": "t", "force": true}`)
 	for _, path := range []string{
+		"timers?prefix=app/", "timers?stream=app/s",
 		"fences?prefix=app/", "read?stream=app/s", "read-last?stream=app/s&count=1", "load-cursor?name=app/c", "discover?service=app/api",
 		"discover?prefix=app/", "prometheus?prefix=app/", "watch?stream=app/s", "watch?service=app/api", "watch?prefix=app/",
 	} {
 		add(readsApp, "/v1/"+path, "")
 	}
-	for _, path := range []string{"fences?prefix=ap", "read?shard=0", "discover?prefix=ap", "prometheus?prefix=ap", "watch?prefix=ap", "watch?shard=0"} {
+	for _, path := range []string{"timers", "timers?prefix=ap", "fences?prefix=ap", "read?shard=0", "discover?prefix=ap", "prometheus?prefix=ap", "watch?prefix=ap", "watch?shard=0"} {
 		add(readsAll, "/v1/"+path, "")
 	}
 	for _, path := range []string{"/v1/status", "/metrics", "/debug/pprof/heap", "/debug/pprof/symbol"} {

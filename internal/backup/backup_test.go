@@ -79,7 +79,7 @@ func TestDamageIsNeverRestored(t *testing.T) {
 			t.Errorf("a flipped bit in byte %d passed", i)
 		}
 	}
-	if _, err := Verify(io.MultiReader(bytes.NewReader(file), bytes.NewReader(file[len(formatLine):])), quiet); err == nil {
+	if _, err := Verify(io.MultiReader(bytes.NewReader(file), bytes.NewReader(file[len(formatLine(api.PlainBackupFormat)):])), quiet); err == nil {
 		t.Error("two backups in one file passed")
 	}
 	if _, err := Verify(strings.NewReader(formatName+"5\n"), quiet); err == nil || !strings.Contains(err.Error(), "newer") {

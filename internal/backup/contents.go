@@ -23,6 +23,8 @@ type Contents struct {
 	Namespaces    []*api.Namespace
 	// States has the entries of the other state machines, in the order in which those are restored.
 	States []*api.BackupPart_State
+	// Timers has an entry for each that was pending.
+	Timers []*api.BackupPart_State
 	// Losses counts the stretches of which the cluster itself had no copy left,
 	// and Unaccepted those of them that no operator had given up.
 	Losses, Unaccepted int
@@ -95,6 +97,8 @@ func (c *Contents) add(part *api.BackupPart) error {
 		if prefix, ok := prefixOf(part.GetState()); ok {
 			c.prefixes[part.GetState().Name] = prefix
 		}
+	case part.GetTimer() != nil && begun:
+		return c.addTimer(part.GetTimer())
 	case part.GetFence() != nil && begun:
 		c.Fences = append(c.Fences, client.KeptFenceOf(part.GetFence()))
 	case page != nil && page.Shard < c.Shards && areNamespaces(page.NamespaceFloors):

@@ -21,8 +21,8 @@ import (
 // with its checksum, that holds each api.BackupPart after its length as a varint.
 const formatName = "tideline backup "
 
-// formatLine always names the newest format, so that no older release restores only what it knows of.
-var formatLine = fmt.Sprintf("%s%d\n", formatName, api.BackupFormat)
+// formatLine names the oldest format that has all of a backup's parts, so that no older release restores only what it knows of.
+func formatLine(format int) string { return fmt.Sprintf("%s%d\n", formatName, format) }
 
 // MaxPartBytes is well above the largest page that a node returns.
 const MaxPartBytes = 64 << 20
@@ -36,7 +36,7 @@ var ErrDamaged = errors.New("the backup is damaged or incomplete")
 // Write makes a file of the parts that next returns, up to the end part. It calls
 // progress after each.
 func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Contents)) (*Contents, error) {
-	if _, err := io.WriteString(w, formatLine); err != nil {
+	if _, err := io.WriteString(w, formatLine(api.PlainBackupFormat)); err != nil {
 		return nil, err
 	}
 	compressed, err := zstd.NewWriter(w, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest),
@@ -63,7 +63,14 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 		}
 		progress(contents)
 	}
-	return contents, compressed.Close()
+	if err := compressed.Close(); err != nil {
+		return nil, err
+	}
+	// Where the line can't be changed, an older release refuses the first timer's part instead.
+	if file, ok := w.(io.WriterAt); ok && len(contents.Timers) > 0 {
+		_, err = file.WriteAt([]byte(formatLine(api.BackupFormat)), 0)
+	}
+	return contents, err
 }
 
 // appendPart adds a part after its length.

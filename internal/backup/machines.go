@@ -78,7 +78,11 @@ func (m Machines) Parts(cluster client.Cluster, shard uint32, followFork func(p 
 	for _, name := range operation.BackedUp() {
 		for entry := range m[name].(machine.Durable).Export("") {
 			entry.Machine, entry.Shard = name, shard
-			parts = append(parts, &api.BackupPart{Part: &api.BackupPart_State_{State: entry}})
+			part := &api.BackupPart{Part: &api.BackupPart_State_{State: entry}}
+			if name == api.TimersMachine { // An older release refuses a part that it doesn't know, and would take any state.
+				part.Part = &api.BackupPart_Timer{Timer: entry}
+			}
+			parts = append(parts, part)
 		}
 	}
 	return parts, nil

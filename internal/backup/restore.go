@@ -39,6 +39,7 @@ type Restored struct {
 	Cluster         uint64
 	Events          uint64
 	Cursors, Fences int
+	Timers          int
 	// Floor is the lowest offset that the events and any later record can have.
 	Floor uint64
 	// OvertakenCursors names those after which some events were already gone. They say resync first.
@@ -113,6 +114,9 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	}
 	if err == nil {
 		err = r.importStates(ctx)
+	}
+	if err == nil {
+		err = r.importTimers(ctx)
 	}
 	if err == nil {
 		err = r.raiseFences(ctx)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -22,6 +23,9 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 		return 0, errors.New("the backup is of this very cluster: restore it into a new one")
 	case cluster.MaxEventBytes < contents.largestEvent:
 		return 0, fmt.Errorf("the backup has an event of %d bytes: start a new cluster with at least that --max-event-bytes", contents.largestEvent)
+	}
+	if err := checkTakesTimers(ctx, c, contents); err != nil {
+		return 0, err
 	}
 	if found, err := findData(ctx, c, cluster); err != nil {
 		return 0, err
@@ -80,6 +84,9 @@ func findData(ctx context.Context, c *client.Client, cluster client.Cluster) (st
 	for _, machine := range operation.BackedUp() {
 		found, err := findInShards(cluster, func(shard uint32) (string, error) {
 			entries, err := operator.New(c).ExportState(ctx, machine, shard, "")
+			if machine == api.TimersMachine && errors.Is(err, client.ErrInvalid) { // A node of 0.4.0 has none.
+				return "", nil
+			}
 			if len(entries) == 0 {
 				return "", err
 			}

@@ -158,10 +158,13 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.InDoubt {
 		out.note("Values, fences and groups may have gone back in a loss. So after a restore none is served until you run `tideline confirm-recovery`.")
 	}
+	if len(c.Timers) > 0 {
+		out.note("It has %d pending timers. After a restore, those that are due fire at once.", len(c.Timers))
+	}
 	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
-		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses + c.OpenEnded, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
+		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "timers": len(c.Timers), "losses": c.Losses + c.OpenEnded, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
 		"spared_streams": append([]string{}, c.Spared...), "open_ended_shards": c.OpenEnded, "unconfirmed": c.Unconfirmed, "unsure_state": append([]string{}, c.UnsureState...),
 	}, "%s holds %d events (%s) and %d saved cursors or values, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)

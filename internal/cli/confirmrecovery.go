@@ -33,9 +33,10 @@ fences that were left out are listed too. Repeat those that you meant.
 After 'tideline recover' or 'tideline accept-loss', a shard's values, saved cursors, fences,
 groups and deletions may have gone back, so it refuses to answer from them. This lists those
 values. Write again any that is wrong, and repeat any other change that may have been lost.
+No timer fires meanwhile. This lists those that may have been cancelled or have fired.
 
-With --yes it says that all of this is right. The state is then served as it is, and events
-are dropped by the namespaces, for good.
+With --yes it says that all of this is right. The state is then served as it is, timers fire,
+and events are dropped by the namespaces, for good.
 
 Unless those commands had --lock-ttl, such a shard also grants no lock for 24 h. To end that
 sooner, add --lock-ttl here.
@@ -70,7 +71,9 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 		return errors.New("nothing was changed, since the epoch store has no leader: `tideline status` says what it waits for")
 	}
 	if !yes {
-		if err := errors.Join(listNamespaces(ctx, in, ""), listUnsureTrims(ctx, in), listUnsureChanges(ctx, in), listUnsureValues(ctx, in)); err != nil {
+		err := errors.Join(listNamespaces(ctx, in, ""), listUnsureTrims(ctx, in), listUnsureChanges(ctx, in), listUnsureValues(ctx, in),
+			listUnsureTimers(ctx, in, overview.Newest(status).ClusterVersion))
+		if err != nil {
 			return err
 		}
 	}

@@ -146,9 +146,12 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 	for _, prefix := range slices.Sorted(maps.Keys(done.RaisedQuotas)) {
 		in.out.note("Warning: the events of namespace %q would not have fitted its quota, so that is now %d bytes, and all but full.", prefix, done.RaisedQuotas[prefix])
 	}
+	if done.Timers > 0 {
+		in.out.note("%d timers are pending again.", done.Timers)
+	}
 	cluster := fmt.Sprintf("%016x", done.Cluster)
 	err = in.out.result(map[string]any{
-		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
+		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences, "timers": done.Timers,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
 		"raised_quotas": done.RaisedQuotas,
 	}, "Restored %d events and %d saved cursors or values into cluster %s", done.Events, done.Cursors, cluster)

@@ -79,7 +79,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 			root.AddCommand(cmd)
 		}
 	}
-	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand(), newStreamsCommand(), newTrimCommand(), newDeleteCommand(), newFenceCommand(), newMarkCommand())
+	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand(), newStreamsCommand(), newTrimCommand(), newDeleteCommand(), newTimerCommand(), newFenceCommand(), newMarkCommand())
 	group("Consumer groups", newConsumeCommand(), newGroupsCommand(), newGroupCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand(), newInstanceCommand())
 	group("Coordination", newLockCommand(), newKVCommand())

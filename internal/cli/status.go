@@ -118,6 +118,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 			"disk_bytes": n.DiskBytes, "leases": n.Leases, "unheard_leases": n.UnheardLeases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
 			"oldest_check_ms": n.OldestCheckMs, "scrub_period_ms": n.ScrubPeriodMs,
+			"timers": n.Timers.GetPending(), "overdue_timers": n.Timers.GetOverdue(),
 		}
 		if a := n.Archive; a != nil {
 			nodes[i]["archive"] = map[string]any{
@@ -137,6 +138,8 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		findings = append(findings, map[string]string{"kind": p.Kind, "severity": p.Severity, "text": p.Text})
 	}
 	object["findings"] = findings
+	timers := allTimers(s)
+	object["timers"] = map[string]uint64{"pending": timers.Pending, "overdue": timers.Overdue, "overdue_ms": timers.OverdueMs}
 	if shards != nil {
 		object["shard_list"] = shards
 	}
@@ -191,6 +194,11 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 	if unheard > 0 {
 		fmt.Fprintf(out.stdout, "\nUnheard instances: %d. To list them: tideline discover --prefix '' --include-unheard\n", unheard)
 	}
+	if t := allTimers(s); t.Overdue > 0 {
+		fmt.Fprintf(out.stdout, "\nTimers: %d pending, of which %d are overdue, by up to %v.\n", t.Pending, t.Overdue, (time.Duration(t.OverdueMs) * time.Millisecond).Round(time.Second))
+	} else if t.Pending > 0 {
+		fmt.Fprintf(out.stdout, "\nTimers: %d pending, and none overdue.\n", t.Pending)
+	}
 	verdict := "No problems."
 	if len(s.Problems) > 0 {
 		verdict = "Problems:"
@@ -203,6 +211,17 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 	}
 	_, err := fmt.Fprintf(out.stdout, "\n%s\n", verdict)
 	return err
+}
+
+// allTimers adds up those of the nodes that have answered.
+func allTimers(s *api.StatusResponse) *api.TimerCounts {
+	all := new(api.TimerCounts)
+	for _, n := range s.Nodes {
+		all.Pending += n.Timers.GetPending()
+		all.Overdue += n.Timers.GetOverdue()
+		all.OverdueMs = max(all.OverdueMs, n.Timers.GetOverdueMs())
+	}
+	return all
 }
 
 func defaultRetention(s *api.StatusResponse) any {

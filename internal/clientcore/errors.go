@@ -22,6 +22,7 @@ var (
 	ErrConflict = errors.New("the condition does not hold")
 	ErrFenced   = errors.New("a later holder of the lock has written")
 	ErrNoLease  = errors.New("the lease has expired or was deregistered")
+	ErrNoTimer  = errors.New("no such timer is pending: it has fired, was cancelled, or was never set")
 	ErrReplaced = errors.New("a newer registration has taken the name")
 	ErrInvalid  = errors.New("invalid request")
 	ErrDenied   = errors.New("permission denied")
@@ -31,7 +32,7 @@ var (
 	ErrClosed   = errors.New("closed")
 	ErrTimeout  = context.DeadlineExceeded
 
-	ErrStateFull   = errors.New("the shard has no room for more registrations, saved cursors or fences")
+	ErrStateFull   = errors.New("the shard has no room for more registrations, values, fences or timers")
 	ErrKeyReused   = errors.New("the idempotency key was used for a different request")
 	ErrKeysFull    = errors.New("the shard has no room for more idempotency keys")
 	ErrKeyOutdated = errors.New("the idempotency key may have expired, so the shard can't tell whether an earlier call took effect")
@@ -64,7 +65,9 @@ var limits = map[api.Response_Limit]error{
 var causes = map[api.Code]error{
 	api.Code_FORGOTTEN: errForgotten,
 	api.Code_CONFLICT:  ErrConflict,
+	api.Code_OVERTAKEN: ErrConflict,
 	api.Code_FENCED:    ErrFenced,
+	api.Code_NO_TIMER:  ErrNoTimer,
 	api.Code_NO_LEASE:  ErrNoLease,
 	api.Code_REPLACED:  ErrReplaced,
 	api.Code_INVALID:   ErrInvalid,
@@ -129,7 +132,7 @@ func outcome(uncertain bool) error {
 func final(code api.Code) bool {
 	switch code {
 	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED,
-		api.Code_OVERTAKEN, api.Code_FENCED, api.Code_OVER_QUOTA, api.Code_OVER_RATE:
+		api.Code_OVERTAKEN, api.Code_FENCED, api.Code_OVER_QUOTA, api.Code_OVER_RATE, api.Code_NO_TIMER:
 		return true
 	}
 	return false

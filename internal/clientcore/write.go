@@ -307,9 +307,9 @@ func (w *write) judge(r *api.Response, now time.Duration) {
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		q.s.hedges.earn(w.body.Cost())
 		w.finish(r, nil)
-	case r.Code == api.Code_OVERTAKEN && w.body.Relayed: // Its writer is of a release that doesn't know that field.
+	case r.Code == api.Code_OVERTAKEN && w.body.Relayed && !w.body.ChangesTimer(): // Its writer is of a release that doesn't know that field.
 		w.judge(&api.Response{Code: api.Code_CONFLICT, Next: r.Next}, now)
-	case r.Code == api.Code_OVERTAKEN:
+	case r.Code == api.Code_OVERTAKEN && !w.body.Relayed:
 		w.startAgain(r)
 	case r.Code == api.Code_KEY_OUTDATED && w.mayTrustAbsence():
 		w.keyAbsentAt = new(r.Next)

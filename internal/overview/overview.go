@@ -92,6 +92,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.RepairBytesPerSecond, n.RepairLimitedBy, n.RepairLeftMs = answer.RepairBytesPerSecond, answer.RepairLimitedBy, answer.RepairLeftMs
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
 		n.Archive = answer.Archive
+		n.Timers = answer.Timers
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.NewestClusterVersion = answer.NewestClusterVersion
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits

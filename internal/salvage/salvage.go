@@ -96,6 +96,8 @@ type copying struct {
 	events uint64
 
 	unsureState []string
+	// timersInDoubt says that a timer may have ended by a record which the state lacks. None then fires until an operator confirms.
+	timersInDoubt bool
 }
 
 func (c *copying) run() error {
@@ -119,7 +121,7 @@ func (c *copying) run() error {
 			}
 		}
 	}
-	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: c.known.Doubts().State != 0 || c.endedInDoubt}
+	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed || c.timersInDoubt, StateInDoubt: c.known.Doubts().State != 0 || c.endedInDoubt}
 	end.OffsetLead = uint64(c.known.Lead())
 	end.UnsureState, end.HalfRestored = c.unsureState, c.halfRestored
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
@@ -151,9 +153,11 @@ func (c *copying) begin(id record.ShardID) error {
 	}
 	for _, p := range s.pieces {
 		if accounted = accounted.Add(p.Range); p.To > st.next {
-			if err := st.replay(p); err != nil && !errors.Is(err, errGone) {
+			err := st.replay(p)
+			if err != nil && !errors.Is(err, errGone) {
 				return err
 			}
+			st.lacksRecords = st.lacksRecords || err != nil
 		}
 	}
 	// The records that would bring the checkpoint up to date are needed even if they have expired.
@@ -166,6 +170,7 @@ func (c *copying) begin(id record.ShardID) error {
 	if st.thinned.To > 0 {
 		pages = append(pages, c.lack(id, st.thinned, "were thinned out after the last saved state, so values, fences, groups and trims may lack changes"))
 	}
+	st.lacksRecords = st.lacksRecords || slices.ContainsFunc(pages, (*api.BackupPart_Page).GetLossUnaccepted)
 	var firstLoss uint64
 	if i := slices.IndexFunc(info.Lost, info.HasLoss); i >= 0 && s.unreached.To == 0 { // Otherwise some trims are not obeyed.
 		firstLoss = uint64(info.Lost[i].To)

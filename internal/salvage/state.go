@@ -31,6 +31,8 @@ type state struct {
 	changed map[subject]bool
 	// thinned spans the records that the replay found removed. Any of them may have changed the state: even an event can raise a fence.
 	thinned record.Range
+	// lacksRecords says that some were thinned out, missing or unreadable.
+	lacksRecords bool
 	// purgedSince spans the evicted events that the archive has removed, and the disks had not.
 	purgedSince record.Range
 }
@@ -127,6 +129,7 @@ func (c *copying) sendState(id record.ShardID) error {
 	c.groups.Add(parts)
 	c.unsureState = append(c.unsureState, c.states[id].unsureState(parts)...)
 	for _, part := range parts {
+		c.timersInDoubt = c.timersInDoubt || part.GetTimer() != nil && c.states[id].lacksRecords
 		if err := c.send(part); err != nil {
 			return err
 		}

@@ -151,7 +151,7 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 func appendState(state []string, part *api.BackupPart) []string {
 	if saved := part.GetCursor(); saved != nil {
 		return append(state, fmt.Sprint(saved.Name, saved.Value, saved.GetNext(), saved.Nexts))
-	} else if part.GetFence() != nil || part.GetState() != nil {
+	} else if part.GetFence() != nil || part.GetState() != nil || part.GetTimer() != nil {
 		return append(state, part.String())
 	}
 	return state

@@ -24,7 +24,7 @@ func (k Key) Compare(other Key) int {
 // Waits reports whether w is of a kind that a pause of its key holds back.
 func Waits(w *api.Write) bool {
 	removesFence := w.FenceChange != nil && w.MaxRevision != nil
-	return len(w.Events) > 0 || w.Update != nil || w.Fence != nil && !removesFence
+	return len(w.Events) > 0 || w.Update != nil || w.Fence != nil && !removesFence || w.Command.GetOperation() == api.OpSetTimer
 }
 
 // A Pause follows the attempts to replace or destroy one key. The zero value has seen none.

@@ -73,5 +73,15 @@ func (r *Room) ReserveWithin(from, to Charge, limit int) bool {
 	return fits
 }
 
+// Limit returns the room's size.
+func (r *Room) Limit() int { return r.limit }
+
+// Release frees the room of an entry as its removal is applied. It is for a machine that reserves nothing when it proposes one.
+func (r *Room) Release(c Charge) {
+	if r.projected != nil {
+		r.projected.Add(c.Tenant, -c.Bytes)
+	}
+}
+
 // ForgetProposals gives back what was reserved for records that were not committed.
 func (r *Room) ForgetProposals() { r.projected = nil }

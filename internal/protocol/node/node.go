@@ -343,6 +343,7 @@ func (n *Node) tick(now time.Duration) {
 	n.reach = n.findReach()
 	n.auth.Tick(now)
 	n.shards.TickLimits(now)
+	n.shards.FireTimers(now)
 	n.sessions.MarkProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now

@@ -5,11 +5,13 @@ import (
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timers"
 )
 
 // An Applier gives a shard's records to its machines. A node and a salvage both use one, so they reach the same state.
 type Applier struct {
 	fences *fences.Machine
+	timers *timers.Machine
 	others []namedMachine
 }
 
@@ -24,8 +26,11 @@ type sparer interface {
 	Spare(record.Entry) bool
 }
 
-// Add takes one of the shard's machines. That of the fences must be among them.
+// Add takes one of the shard's machines. Those of the fences and the timers must be among them.
 func (a *Applier) Add(kind *machine.Definition, m machine.Machine) {
+	if kind == timers.Definition {
+		a.timers = m.(*timers.Machine)
+	}
 	if kind == fences.Definition {
 		a.fences = m.(*fences.Machine)
 	} else {
@@ -40,7 +45,16 @@ func (a *Applier) Apply(e record.Entry, info *shardmap.Shard) {
 		a.fences.Apply(e)
 	}
 	kind := e.Record.Kind()
-	if kind == record.Event || info.IsVoid(e) {
+	if kind == record.Event {
+		if id, fired := e.Record.Timer(); fired {
+			a.timers.ApplyEvent(e, id, unsure)
+		}
+		return
+	}
+	if info.IsVoid(e) {
+		if e.Record.IsDeletion() {
+			a.timers.SpareStream(e)
+		}
 		return
 	}
 	for _, m := range a.others {

@@ -1,6 +1,8 @@
 package operation
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/cursors"
@@ -65,4 +67,4 @@ var table = append([]*Operation{
 	{Name: "begin a backup's cut", Is: Query(api.OpBeginCut), About: WholeShard, Right: access.Admin, Priority: Reads},
 	{Name: "end a backup's cut", Is: Query(api.OpEndCut), About: WholeShard, Right: access.Admin, Priority: Reads},
 	{Name: "read a backup's cut", Is: Query(api.OpReadCut), About: WholeShard, Right: access.Admin, Priority: Reads, Cost: Walk},
-}, groupRows...)
+}, slices.Concat(groupRows, timerRows)...)

@@ -17,6 +17,8 @@ const (
 	// TagInherited is empty, and marks a Deleted that stands for the events which a stream had lost before a restore.
 	// It keeps the stream's head, and no reader gets it.
 	TagInherited Tag = 157
+	// TagTimer is the id of the timer that an event ends. Such an event has no origin, and is a write by itself.
+	TagTimer Tag = 30
 	// TagMachine is the name of a Command's state machine.
 	TagMachine Tag = 20
 )

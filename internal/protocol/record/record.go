@@ -257,7 +257,18 @@ func (r Record) More() bool { return r[0]&flagMore != 0 }
 
 // BeginsWrite reports whether r is the first record of its write. Only a client's
 // events share a write, and the first of those has an origin.
-func (r Record) BeginsWrite() bool { return r.Kind() != Event || r[0]&flagOrigin != 0 }
+func (r Record) BeginsWrite() bool {
+	_, fired := r.Timer()
+	return r.Kind() != Event || r[0]&flagOrigin != 0 || fired
+}
+
+// Timer returns the id of the timer that an event ends, if any. The first byte rules out the first event of every append.
+func (r Record) Timer() (id []byte, ok bool) {
+	if r[0] != byte(extended) {
+		return nil, false
+	}
+	return r.Fields().Get(TagTimer)
+}
 
 // Name returns the record's stream, service or cursor name.
 func (r Record) Name() []byte { return r[2 : 2+int(r[1])] }

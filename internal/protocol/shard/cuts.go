@@ -22,10 +22,14 @@ const (
 	cutPieceBytes = 1 << 20
 )
 
+const oldBackupClient = "a backup by this release of the client would leave something out: upgrade it"
+
 // A cut is a shard's state at one position, for one attempt of a backup.
 type cut struct {
 	backup, attempt uint64
 	epoch           record.Epoch
+	// format is the newest that the backup's client knows.
+	format uint32
 	// from is the offset that the next write would have had, when writes began to wait. They do so until holdsUntil, unless that is 0.
 	from       record.Offset
 	holdsUntil time.Duration
@@ -53,8 +57,8 @@ func (s *shard) holdsWrites() bool {
 // serveCut answers one of a backup's look-ups, on the shard's writer.
 func (s *shard) serveCut(session *Session, r *api.Request) {
 	m, op := new(api.Cut), r.Lookup.Command.Operation
-	if err := m.UnmarshalVT(r.Lookup.Command.Args); err != nil || m.Format < api.BackupFormat {
-		session.Fail(r, api.Code_INVALID, "a backup by this release of the client would leave something out: upgrade it")
+	if err := m.UnmarshalVT(r.Lookup.Command.Args); err != nil || m.Format < api.PlainBackupFormat {
+		session.Fail(r, api.Code_INVALID, oldBackupClient)
 		return
 	}
 	i := slices.IndexFunc(s.cuts, func(c *cut) bool { return c.backup == m.Backup })
@@ -84,7 +88,7 @@ func (s *shard) serveCut(session *Session, r *api.Request) {
 
 func (s *shard) newCut(m *api.Cut) *cut {
 	hold := min(time.Duration(m.HoldMs)*time.Millisecond, api.LongestCut)
-	return &cut{backup: m.Backup, attempt: m.Attempt, epoch: s.Epoch(), from: s.Next(), holdsUntil: s.set.host.Now() + hold}
+	return &cut{backup: m.Backup, attempt: m.Attempt, epoch: s.Epoch(), format: m.Format, from: s.Next(), holdsUntil: s.set.host.Now() + hold}
 }
 
 func (s *shard) answerOf(c *cut, r *api.Request) *api.Response {
@@ -99,6 +103,10 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			session.Fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
 		case s.Applied() < c.from:
 			s.beginCut(session, r, c)
+		case c.encode == nil && c.format < api.BackupFormat && s.timers.Len() > 0:
+			c.holdsUntil = 0
+			s.handleParked()
+			session.Fail(r, api.Code_INVALID, oldBackupClient)
 		default:
 			if c.encode == nil {
 				c.position, c.horizon, c.floors, c.encode = s.Applied(), s.Horizon(), s.Floors(), s.captureForBackup()

@@ -12,7 +12,7 @@ import (
 // This file has the shards' part of a node's status.
 
 // served counts what the node has done for clients.
-type served struct{ events, renewals, expiries, marks, revivals, lookups, scans uint64 }
+type served struct{ events, renewals, expiries, marks, revivals, lookups, scans, timers uint64 }
 
 // DescribeWork adds what the shards have served, and how long commits have taken, to a status that has Counters.
 func (set *Set) DescribeWork(status *api.NodeStatus) {
@@ -21,6 +21,7 @@ func (set *Set) DescribeWork(status *api.NodeStatus) {
 	maps.Copy(status.Counters, map[string]uint64{
 		"events": set.served.events, "renewals": set.served.renewals, "expiries": set.served.expiries,
 		"marks": set.served.marks, "revivals": set.served.revivals, "lookups": set.served.lookups, "scans": set.served.scans,
+		"timers_fired": set.served.timers,
 	})
 }
 
@@ -49,6 +50,7 @@ func (set *Set) DescribeExpiry(status *api.NodeStatus) {
 func (set *Set) Describe(status *api.NodeStatus) {
 	set.describeUnconfirmed(status)
 	set.describeTrims(status)
+	set.describeTimers(status)
 	for _, s := range set.shards {
 		status.Shards = append(status.Shards, s.status(set.host.Map))
 		if s.registry.Leases != nil {

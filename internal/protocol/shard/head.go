@@ -105,7 +105,7 @@ func (s *shard) addHead(name string, added *head) {
 // checkHead refuses a conditional append unless it names its stream's head. If that is
 // not at hand, the request is handled again when it is.
 func (s *shard) checkHead(w *write) verdict {
-	if w.IfNext == nil || len(w.Events) == 0 && w.op.Machine != streams.Definition {
+	if w.IfNext == nil || len(w.Events) == 0 && w.op.Machine != streams.Definition && !w.ChangesTimer() {
 		return admitted
 	}
 	if h := s.heads[w.Name]; h != nil && h.known && h.next > 0 && s.Info().Lost.Has(h.next-1) {

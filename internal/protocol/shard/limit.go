@@ -102,7 +102,7 @@ func (s *shard) checkLimit(w *write) verdict {
 	bytes := (w.SizeVT() + writeOverhead) * len(set.shards) / max(set.margins.shards, 1)
 	for _, m := range scarce {
 		switch {
-		case m.fits(w.session.Tenant(), bytes):
+		case m.fits(w.Tenant, bytes):
 		case m.ofLimit:
 			return turnAway(api.Code_FULL, limitReason)
 		default:
@@ -110,7 +110,7 @@ func (s *shard) checkLimit(w *write) verdict {
 		}
 	}
 	for _, m := range scarce {
-		m.taken.Add(w.session.Tenant(), bytes)
+		m.taken.Add(w.Tenant, bytes)
 		m.gone, m.unmeasured = m.gone+bytes, m.unmeasured+bytes
 	}
 	return admitted

@@ -26,8 +26,8 @@ type runningMachine struct {
 	empty []byte
 }
 
-// startMachines starts every machine in the table of operations. The node itself knows three:
-// it runs the registry's timers, any write may have to pass a fence, and a loss leaves values unconfirmed.
+// startMachines starts every machine in the table of operations. The node itself knows four: it runs the registry's
+// timers and fires clients', any write may have to pass a fence, and a loss leaves values unconfirmed.
 func (s *shard) startMachines() {
 	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(s.set.tuning.MaxStateBytes), Now: s.set.host.Now}
 	s.room = shared.Room
@@ -40,6 +40,7 @@ func (s *shard) startMachines() {
 	s.values = s.machine(cursors.Definition).(*cursors.Machine)
 	s.values.IsUnsure = s.isUnsureValue
 	s.startStreams()
+	s.startTimers()
 	s.registry.OnChange = s.registryChanged
 }
 
@@ -160,6 +161,9 @@ func (s *shard) Checkpoint() (encode func() []shardlog.Section) {
 		return sections
 	}
 }
+
+// LastingBytes implements shardlog.App.
+func (s *shard) LastingBytes() int { return s.timers.Bytes() }
 
 // Decode implements shardlog.App. A machine whose section is missing starts empty.
 func (s *shard) Decode(sections []shardlog.Section) (restore func(), err error) {

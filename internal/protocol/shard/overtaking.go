@@ -90,9 +90,9 @@ func (s *shard) target(w *write) *target {
 func (s *shard) touchTarget(w *write) {
 	switch t := s.targets[w.targetKey()]; {
 	case t == nil:
-	case w.needsTarget(), w.Register != nil:
+	case len(w.Events) == 0 && w.needsTarget(), w.Register != nil: // A timer's event has no operation.
 		delete(s.targets, w.targetKey())
-	case len(w.Events) > 0 || w.Fence != nil || w.op.Unrevised:
+	case len(w.Events) > 0 || w.Fence != nil || w.op.Unrevised || w.Command.GetOperation() == api.OpSetTimer:
 		if t.revision = machine.Revision(w.Offset); w.Producer != t.producer {
 			t.othersRevision = t.revision
 		}

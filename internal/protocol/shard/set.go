@@ -7,7 +7,7 @@
 //   - a read of records (read.go) or of state (lookup.go, streams.go);
 //   - a subscription (watch.go), or a step of a backup (cuts.go).
 //
-// machines.go applies committed records. The Set is the only way in: the node's turn drives it (set.go), and
+// machines.go applies committed records, and timers.go appends the events of timers. The Set is the only way in: the node's turn drives it (set.go), and
 // package admin has it describe itself (describe.go). What belongs to one client, whatever the shard, is in package session.
 package shard
 
@@ -83,6 +83,7 @@ type Set struct {
 	expiry   expiryPause
 	lockWait lockWait
 	loads    loads
+	firing   firing
 
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int

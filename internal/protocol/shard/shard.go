@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/timers"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -33,6 +34,9 @@ type shard struct {
 	room     *machine.Room
 	fences   *fences.Machine
 	values   *cursors.Machine
+	timers   *timers.Machine
+	// hasTimers is set while the shard is in Set.firing.
+	hasTimers bool
 
 	// The registry's leases exist while this node serves as the writer of leasesEpoch.
 	leasesEpoch record.Epoch
@@ -110,6 +114,7 @@ func (s *shard) Changed() {
 		s.takeUpLeases()
 	}
 	s.leadMachines()
+	s.wakeTimers()
 	s.leaveFork()
 	if !s.IsReplica() {
 		s.hub.EndAll(api.Code_MOVED)

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timers"
 )
 
 // A write is a client's, on its way from the session to the log.
@@ -121,7 +122,7 @@ func (s *shard) propose(w *write) (machine.Proposal, verdict) {
 	if w.MaxRevision == nil { // It has seen in place of that.
 		return proposal, verdict{code: api.Code_RETRY, message: "the name has just been written", then: sayNext}
 	}
-	if w.Relayed {
+	if w.Relayed && !w.ChangesTimer() { // A timer's caller must be able to tell this from a failed condition.
 		return proposal, refuse(api.Code_CONFLICT)
 	}
 	return proposal, refuse(api.Code_OVERTAKEN)
@@ -158,6 +159,11 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 		s.Append([]record.Record{e.Record}, &answer)
 		if h := s.heads[w.Name]; h != nil && first.Kind == record.Deleted {
 			h.advance(e)
+		}
+		if e.Record.IsDeletion() {
+			s.timers.Deleting(w.Name, e.Offset)
+		} else if w.op.Machine == timers.Definition {
+			s.wakeTimers()
 		}
 	}
 }
@@ -199,8 +205,13 @@ func (s *shard) appendEvents(next record.Parts, w *write, answer dedup.Reply) {
 		w.Events, w.Headers, w.IdempotencyKey = nil, nil, nil
 	}
 	s.Append(records, &answer)
-	s.set.served.events += uint64(len(records))
-	if h := s.heads[next.Name]; h != nil {
+	s.noteEvents(next.Name, len(records))
+}
+
+// noteEvents follows the numbering of a stream's events.
+func (s *shard) noteEvents(stream string, n int) {
+	s.set.served.events += uint64(n)
+	if h := s.heads[stream]; h != nil {
 		h.next, h.deleted = s.Next(), false
 	}
 }

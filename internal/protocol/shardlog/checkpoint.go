@@ -76,6 +76,17 @@ func (c *checkpoint) encode() []byte {
 	return codec.Append(pages.Grow(nil, size), c)
 }
 
+// checkpointPeriod is how long changes may go without a checkpoint. Each has all pending timers,
+// so a shard with many waits longer, unless its log has grown by several times their size.
+func (s *Shard) checkpointPeriod() time.Duration {
+	const bytesPerPeriod, mostPeriods, logRatio = 64 << 10, 20, 8
+	lasting := s.app.LastingBytes()
+	if s.state.unsavedBytes >= logRatio*lasting {
+		return timing.CheckpointAfter
+	}
+	return timing.CheckpointAfter * time.Duration(min(1+lasting/bytesPerPeriod, mostPeriods))
+}
+
 // saveIfDue reports whether it has started saving a checkpoint.
 func (s *Shard) saveIfDue(now time.Duration) bool {
 	st, saved := &s.state, s.log.Disk.Checkpointed(s.ID)
@@ -86,7 +97,7 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 		return false
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
-	old := st.savedAt == 0 || now-st.savedAt >= min(timing.CheckpointAfter, s.log.Map.Settings.Retention/4)
+	old := st.savedAt == 0 || now-st.savedAt >= min(s.checkpointPeriod(), s.log.Map.Settings.Retention/4)
 	// The horizon can't pass a checkpoint, so one that holds it back is due too. So is one
 	// that lacks epochs which the map has forgotten, since the disk can't be read without them.
 	if !big && !old && !replace && saved >= max(s.Info().Aged, s.Info().Start(), s.History.PurgeDue(), s.History.EvictionDue()) {

@@ -57,6 +57,8 @@ type App interface {
 	PrefetchApply(*prefetch.Queue, record.Record)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
 	Checkpoint() (encode func() []Section)
+	// LastingBytes is the size of the part of a checkpoint that may be large and unchanged for days.
+	LastingBytes() int
 	// Decode may be called outside a turn, and changes nothing. restore then replaces
 	// the state by the checkpoint's, or by an empty one for nil.
 	Decode([]Section) (restore func(), err error)

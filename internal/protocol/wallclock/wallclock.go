@@ -29,6 +29,8 @@ type Clock struct {
 	fraction time.Duration
 	others   map[shardmap.NodeID]int64
 	sorted   []int64
+	// most is the latest clock that most members are not behind, or 0 while too few have been heard.
+	most int64
 	// steady is what most members' clocks have shown since steadySince, which is 0 until most have agreed.
 	// jumpedAt is since when they have shown something else, or 0.
 	steady                int64
@@ -52,6 +54,10 @@ func (c *Clock) compare(now time.Duration, members []shardmap.Member) {
 	}
 	slices.Sort(c.sorted)
 	c.median = c.sorted[(len(c.sorted)-1)/2] // In a tie, the earlier clock does less harm.
+	c.most = 0
+	if majority := len(members)/2 + 1; len(c.sorted) >= majority {
+		c.most = c.sorted[len(c.sorted)-majority]
+	}
 	c.bounded = c.own
 	if differ(c.own, c.median) {
 		c.bounded = c.median
@@ -106,6 +112,20 @@ func (c *Clock) SteadyFor(now time.Duration) time.Duration {
 func (c *Clock) HasSurelyPassed(unixMs int64, now time.Duration) bool {
 	ago, steady := c.bounded+now.Milliseconds()-unixMs, c.SteadyFor(now)
 	return ago >= 0 && (ago < steady.Milliseconds() || steady >= timing.ClockProof)
+}
+
+// PassedByMost returns a Unix time in milliseconds that most members' clocks have passed, or 0 if none is known.
+// Unlike the time that the node goes by, no single clock can move it ahead. Nor does a jump, until it is followed.
+func (c *Clock) PassedByMost(now time.Duration) int64 {
+	if c.most == 0 {
+		return 0
+	}
+	const roundingMs = 1 // Hear rounds the node's own time down.
+	passed := c.most
+	if c.isHeldBack() {
+		passed = min(passed, c.steady)
+	}
+	return passed + now.Milliseconds() - roundingMs
 }
 
 // Problem says how the clocks disagree, or returns "".

@@ -48,6 +48,10 @@ var All = []*Call{
 	unary("Get", "GET /v1/get", service.Get, reads((*api.GetRequest).GetKey)).large(),
 	unary("ListValues", "GET /v1/values", service.ListValues, reads((*api.ListValuesRequest).GetPrefix)).large(),
 
+	unary("SetTimer", "POST /v1/set-timer", service.SetTimer, writes((*api.SetTimerRequest).GetStream)),
+	unary("CancelTimer", "POST /v1/cancel-timer", service.CancelTimer, writes((*api.CancelTimerRequest).GetStream)),
+	unary("ListTimers", "GET /v1/timers", service.ListTimers, reads(func(r *api.ListTimersRequest) string { return r.GetPrefix() + r.GetStream() })).large(),
+
 	unary("Lock", "POST /v1/lock", service.Lock, uses((*api.LockRequest).GetLock)),
 	unary("Unlock", "POST /v1/unlock", service.Unlock, writes((*api.LockRequest).GetLock)),
 	unary("GetLock", "GET /v1/lock", service.GetLock, reads((*api.GetLockRequest).GetLock)).large(),

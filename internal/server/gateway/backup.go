@@ -17,6 +17,9 @@ const backupBytes, backupReadAhead = 12 << 20, 2 << 20
 
 var errNoRoomForBackup = status.Error(codes.ResourceExhausted, "the token has no room on this node for a backup: end some of its watches or backups, or call another node")
 
+var errOldFormat = status.Errorf(codes.InvalidArgument,
+	"a backup has format %d, and this caller might drop parts of it: upgrade the tideline command, or state that format", api.BackupFormat)
+
 // Backup implements api.TidelineServer.
 func (g *Gateway) Backup(r *api.BackupRequest, stream api.Tideline_BackupServer) error {
 	ctx := stream.Context()
@@ -25,8 +28,14 @@ func (g *Gateway) Backup(r *api.BackupRequest, stream api.Tideline_BackupServer)
 		return toStatus(err)
 	}
 	defer g.leave(t)
-	if r.Format < api.BackupFormat {
-		return status.Errorf(codes.InvalidArgument, "a backup has format %d, and this caller might drop parts of it: upgrade the tideline command, or state that format", api.BackupFormat)
+	if r.Format < api.PlainBackupFormat {
+		return errOldFormat
+	}
+	send := func(part *api.BackupPart) error {
+		if part.GetTimer() != nil && r.Format < api.BackupFormat {
+			return errOldFormat
+		}
+		return stream.Send(part)
 	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -35,7 +44,7 @@ func (g *Gateway) Backup(r *api.BackupRequest, stream api.Tideline_BackupServer)
 	if !room.Take(backupBytes) {
 		return errNoRoomForBackup
 	}
-	if err := backup.Take(ctx, t.client, backupReadAhead, stream.Send); err != nil {
+	if err := backup.Take(ctx, t.client, backupReadAhead, send); err != nil {
 		return toStatus(cmp.Or(context.Cause(ctx), err))
 	}
 	return nil

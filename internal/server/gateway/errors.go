@@ -32,6 +32,7 @@ var errorCodes = []struct {
 	{client.ErrNoLease, codes.NotFound},
 	{client.ErrNoGroup, codes.NotFound},
 	{client.ErrNoValue, codes.NotFound},
+	{client.ErrNoTimer, codes.NotFound},
 	{client.ErrReplaced, codes.AlreadyExists},
 	{client.ErrFull, codes.ResourceExhausted},
 	{client.ErrStateFull, codes.ResourceExhausted},

@@ -193,6 +193,8 @@ var workCounters = map[string]string{
 	"revivals": "Unheard leases that this node has revived.",
 	"lookups":  "Look-ups that this node has taken, one for each shard asked.",
 	"scans":    "Pages of the log that clients have asked this node for.",
+
+	"timers_fired": "Timers whose events this node has numbered.",
 }
 
 func (s scrape) work(status *api.NodeStatus) {
@@ -200,6 +202,9 @@ func (s scrape) work(status *api.NodeStatus) {
 	s.gauge("subscriptions", "Open watches, one for each shard watched.", float64(status.Subscriptions))
 	s.gauge("leases", "Leases whose timers this node keeps.", float64(status.Leases))
 	s.gauge("leases_unheard", "Those of them that are marked unheard.", float64(status.UnheardLeases))
+	s.gauge("timers_pending", "Clients' timers in the shards that this node writes.", float64(status.Timers.GetPending()))
+	s.gauge("timers_overdue", "Those of them that have been due for over a second.", float64(status.Timers.GetOverdue()))
+	s.gauge("timers_overdue_seconds", "How long the oldest of those has been due.", float64(status.Timers.GetOverdueMs())/1000)
 	for name, help := range workCounters {
 		s.counter(name, help, float64(status.Counters[name]))
 	}

@@ -206,7 +206,7 @@ func (c *saved) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 			c.failf("P1", "a write was acknowledged at offset %d of shard %d, which another write made", r.Offset, shard)
 		}
 	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED, api.Code_KEYS_FULL,
-		api.Code_OVERTAKEN, api.Code_FENCED, api.Code_OVER_QUOTA, api.Code_OVER_RATE:
+		api.Code_OVERTAKEN, api.Code_FENCED, api.Code_OVER_QUOTA, api.Code_OVER_RATE, api.Code_NO_TIMER:
 		if e != nil && e.Record.Kind() != record.Refused {
 			c.failf("P1", "a write was answered %v, but is committed as %v", r.Code, e)
 		}

@@ -39,6 +39,6 @@ func TestABackupThatStallsHoldsWritesBrieflyAndIsTold(t *testing.T) {
 
 func TestACutIsRefusedToAnOlderFormat(t *testing.T) {
 	s := begin(t, sim.Config{})
-	answer := s.askForCut(s.Writer(0), api.OpBeginCut, api.BackupFormat-1)
+	answer := s.askForCut(s.Writer(0), api.OpBeginCut, api.PlainBackupFormat-1)
 	s.expect(answer.Code == api.Code_INVALID, "the answer is %v", answer)
 }
