@@ -133,6 +133,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [What the Go clients cost in the bench, and why their calm waits were long](the-go-clients-cost.md)
 - [The failover grew longer, probably by the new pacing](the-longer-failover.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
+- [Durable timers](timers.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [A quota trims only by an exact count](trimming-by-exact-counts.md)
 - [Two rules for sharing room](two-rules-for-room.md)

@@ -142,7 +142,8 @@ func (c *saved) committed(e *entry) {
 		c.deleted(e, last)
 	}
 	c.noteTrim(e, last.write)
-	unasked := kind == record.Command && e.Record.Origin().Producer == 0 // Its machine's checker judges it.
+	_, fired := e.Record.Timer()
+	unasked := fired || kind == record.Command && e.Record.Origin().Producer == 0 // Its machine's checker judges it.
 	if !unasked && kind != record.Expired && kind != record.Refused && kind != record.KeyTick && !e.isFlip() {
 		c.spend(e.content())
 	}
@@ -152,7 +153,7 @@ func (c *saved) committed(e *entry) {
 func (c *saved) deleted(e *entry, a attempt) {
 	stream := string(e.Record.Name())
 	if offset, ok := c.lastEvent[stream]; ok && a.write != nil && a.write.MaxRevision != nil && offset >= c.shards[e.shard].base {
-		for offset > c.shards[e.shard].base && c.at(e.shard, offset).Record.Origin().Producer == 0 {
+		for offset > c.shards[e.shard].base && !c.at(e.shard, offset).Record.BeginsWrite() {
 			offset-- // Only a batch's first event names its producer.
 		}
 		c.replaced.overwrote(e, a, c.at(e.shard, offset))
@@ -172,7 +173,7 @@ func (c *saved) spend(what content) {
 // decided checks the outcome of a conditional append. The writer may or may not
 // have known that the stream's last event was forgotten.
 func (c *saved) decided(w *api.Write, e *entry) {
-	if e.Record.Kind() == record.Refused && slices.Contains([]api.Code{api.Code_OVER_QUOTA, api.Code_OVER_RATE}, api.Code(e.Record.Data()[0])) {
+	if e.Record.Kind() == record.Refused && slices.Contains([]api.Code{api.Code_OVER_QUOTA, api.Code_OVER_RATE, api.Code_NO_TIMER}, api.Code(e.Record.Data()[0])) {
 		return // That says nothing of the condition.
 	}
 	var next uint64
