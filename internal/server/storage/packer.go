@@ -299,7 +299,8 @@ func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor d
 	defer c.reset()
 	for _, s := range c.records.packs.lacking(shard, unionOf(spans)) {
 		// A pack has each offset once, and a closed epoch's last records may have the next one's offsets.
-		if n := len(c.stretches); n > 0 && s.Range.From < c.stretches[n-1].Range.To && !c.finish(shard, floor) {
+		// Nor does it span a hole: Sizes would take the records that later fill it for a second copy of the pack's own.
+		if n := len(c.stretches); n > 0 && s.Range.From != c.stretches[n-1].Range.To && !c.finish(shard, floor) {
 			return false
 		}
 		q := record.Query{Shard: shard, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: int(min(gatherPageBytes, c.packBytes))}.In(s)
