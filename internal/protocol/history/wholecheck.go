@@ -161,12 +161,16 @@ func (c *wholeCheck) finish(failure error) {
 		c.putBack()
 		return
 	}
-	if len(c.lacking) == 0 && c.left.From > c.progress.To {
+	advanced := len(c.lacking) == 0 && c.left.From > c.progress.To
+	if advanced {
 		c.progress.To = c.left.From
 		c.takeStep(shardmap.ArchiveStep{Checked: &c.progress})
 	}
 	if c.archiver.whole.failure = nil; failure != nil {
 		c.restWholeCheck(failure)
+	}
+	if failure != nil && advanced { // A peer whose map is newer for a moment would otherwise cost the longest rest each time.
+		c.archiver.whole.retryAt = c.all.Now() + timing.ArchiveRetry
 	}
 	c.endArchiveJob(nil)
 }
