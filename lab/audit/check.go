@@ -75,6 +75,7 @@ func check(ops []op) *checker {
 	c.checkWatches()
 	c.checkLeases()
 	c.checkBookmarks()
+	c.checkTimers()
 	c.checkTokens()
 	c.checkRetries()
 	c.checkGroup()

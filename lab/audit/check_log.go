@@ -22,7 +22,7 @@ func content(e entry) entry {
 // attributeFacts finds the write behind each fact.
 func (c *checker) attributeFacts() {
 	writes := map[entry]*op{}
-	for o := range c.each(kindWrite) {
+	for o := range c.each(kindWrite, kindSetTimer) {
 		for _, e := range o.Entries {
 			writes[content(e)] = o
 		}
@@ -39,7 +39,8 @@ func (c *checker) attributeFacts() {
 			c.breach("P1d", "%+v was refused at %v: %s", f.entry, f.write.Got, f.write.Error)
 		}
 		keyLost := f.write != nil && f.write.Key != "" && c.lossDuring(f.write)
-		if twin := stored[sent]; twin != nil && !keyLost {
+		mayFireAgain := f.write != nil && f.write.Kind == kindSetTimer && len(c.losses) > 0
+		if twin := stored[sent]; twin != nil && !keyLost && !mayFireAgain {
 			c.breach("P1b", "stored twice: %+v and %+v", twin.entry, f.entry)
 		}
 		stored[sent] = f

@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	clientCount = 6
-	streams     = 96 // Each has one producer, which pipelines.
-	ledgers     = 4  // Streams that take only conditional appends, from rivals.
-	services    = 32
-	holders     = 192
+	clientCount  = 6
+	streams      = 96 // Each has one producer, which pipelines.
+	ledgers      = 4  // Streams that take only conditional appends, from rivals.
+	services     = 32
+	holders      = 192
+	timerKeepers = 48
 
 	callTimeout = 10 * time.Second
 	// settleLimit bounds each wait for a cluster whose faults have healed.
@@ -68,6 +69,9 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 	}
 	for i := range holders {
 		l.repeat(time.Second, func() { l.hold(i) })
+	}
+	for range timerKeepers {
+		l.repeat(100*time.Millisecond, l.keepTimer)
 	}
 	if config.TLS != nil {
 		l.work.Go(func() { l.host(config) })

@@ -76,6 +76,9 @@ type op struct {
 	// Attempt is what a group's member was told, and RetryAfter the delay that it asked for when it failed.
 	Attempt    uint64        `json:",omitempty"`
 	RetryAfter time.Duration `json:",omitempty"`
+	// Timer is the id of a timer, and Delay what it was set for.
+	Timer string        `json:",omitempty"`
+	Delay time.Duration `json:",omitempty"`
 	// IfValue is the value whose revision a put names.
 	IfValue *string `json:",omitempty"`
 
@@ -206,7 +209,7 @@ func (r *recorder) finish(o op, err error) {
 	o.Got = r.now()
 	if err != nil {
 		o.Error, o.Refused = err.Error(), errors.Is(err, client.ErrRefused)
-		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, client.ErrDenied, errPartial, errUnplaced, errHandlerFailed} {
+		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, client.ErrDenied, client.ErrNoTimer, errPartial, errUnplaced, errHandlerFailed} {
 			if errors.Is(err, cause) {
 				o.Cause = cause.Error()
 			}

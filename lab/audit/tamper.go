@@ -188,9 +188,9 @@ func liesFor(ops []op) []lie {
 	case has(kindLoss):
 		return slices.Concat(lossLies, tokenLies)
 	case has(kindGrant):
-		return slices.Concat(lies, []lie{holderLie(ops)}, tokenLies)
+		return slices.Concat(lies, timerLies, []lie{holderLie(ops)}, tokenLies)
 	}
-	return slices.Concat(lies, []lie{holderLie(ops)})
+	return slices.Concat(lies, timerLies, []lie{holderLie(ops)})
 }
 
 // tamper tells each lie by itself, and fails unless the checker finds a new breach
