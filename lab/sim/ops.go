@@ -91,6 +91,9 @@ func (cl *Client) Write(w *api.Write) *Op {
 func (cl *Client) WriteAsIs(w *api.Write) *Op {
 	c := cl.cluster
 	call := c.checker.Called(cl.number, w)
+	if w.ChangesTimer() {
+		c.checker.TimerCalled(w, c.clocks)
+	}
 	op := cl.start(func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		op := cl.session.Write(w, deadline, done)
 		clientcore.ShedAfter(op, cl.ShedAfter)

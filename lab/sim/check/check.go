@@ -20,6 +20,7 @@
 //	N2      limits.go   an append is refused only for its own namespace's limits
 //	G1-G4   groups.go   a group skips nothing, keeps each stream's order, and gives it to one member
 //	G6-G8   tasks.go    attempts and delays are true, and a member that drains begins nothing
+//	T1-T5   timers.go   a timer fires once and never early, unless it is cancelled, replaced or deleted
 //	D1-D4   aftermath.go after a disaster, nothing lost or unsure passes for sure
 //
 // Each is checked twice where it can be: on the wire, which tests the nodes, and
@@ -79,6 +80,7 @@ type Checker struct {
 	leases      *leases
 	expiry      *expiry
 	consumption *consumption
+	timers      *timers
 }
 
 // New returns a Checker for a cluster that has not been founded yet.
@@ -90,8 +92,10 @@ func New(w World) *Checker {
 	c.history = &history{l, map[uint64][]*storedRun{}, map[uint64][]spell{}}
 	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards), tenures: make([]tenure, w.Shards)}
 	c.consumption = &consumption{c.leases, map[generationName]*generation{}, map[groupShard]*generation{}}
+	c.timers = newTimers(l)
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
+		c.timers.committed(e, c.saved.attemptOf(e), c.saved.replaced)
 		c.leases.committed(e)
 		c.expiry.committed(e)
 		c.consumption.committed(e)
@@ -109,6 +113,7 @@ func (c *Checker) Waived() bool { return c.ledger.waived }
 func (c *Checker) Queued(run record.Run) {
 	if !c.Waived() {
 		c.sealed.queued(run)
+		c.timers.queued(run)
 	} else if a := c.ledger.aftermath; a != nil {
 		for i, r := range run.Records {
 			a.numberedOne(record.Entry{Epoch: run.Epoch, Offset: run.First + record.Offset(i), Record: r})
@@ -256,6 +261,8 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 			c.saved.replaced.answered(x.shard, target{service: f.Name}, r)
 		} else if r.Code == api.Code_OK && f.Kind == api.Filter_FENCES {
 			c.saved.fenced.listed(x.shard, r)
+		} else if r.Code == api.Code_OK && request.Lookup.Command.GetOperation() == api.OpListTimers {
+			c.timers.listed(x.shard, request.Lookup, r)
 		}
 		if request.Lookup.MaxStalenessUs == 0 {
 			c.expiry.warned(x.shard, r, x.sent)

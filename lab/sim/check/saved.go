@@ -110,6 +110,15 @@ func (c *saved) attempted(shard record.ShardID, w *api.Write) {
 	c.attempts[origin{shard, w.Producer, w.Sequence}] = attempt{w, c.Now()}
 }
 
+// attemptOf returns the last attempt at the write that a record begins, which is zero if there is none.
+func (c *saved) attemptOf(e *entry) attempt {
+	from := e.Record.Origin()
+	if from.Producer == 0 {
+		return attempt{}
+	}
+	return c.attempts[origin{e.shard, from.Producer, from.Sequence}]
+}
+
 func (c *saved) committed(e *entry) {
 	if e.copies() < 2 {
 		c.failf("P1", "%v is committed with %d synced copies", e, e.copies())

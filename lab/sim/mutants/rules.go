@@ -573,7 +573,7 @@ var All = append([]Mutant{
 	{"24c", "a member's address changes while its old one is heard", []Edit{
 		{"protocol/epochstore/move.go", "!s.isHeard(member.ID) && s.view().Member(member.ID).Silence > timing.RaftStatusMemory", "timing.RaftStatusMemory > 0"},
 	}},
-}, slices.Concat(ofGroups, ofNamespaces, ofRemovals, ofArchive)...)
+}, slices.Concat(ofGroups, ofNamespaces, ofRemovals, ofArchive, ofTimers)...)
 
 var memberUnderAnyBoot = Edit{
 	"protocol/shardlog/shard.go", "slices.Contains(next.Replicas, s.log.Self())",

@@ -25,6 +25,7 @@ func (s *story) calmDown() {
 	}
 	for _, n := range s.Nodes {
 		n.Volume.Capacity = sim.AmpleCapacity // The operator gives a disk that is too small more room.
+		n.ClockError = 0
 		n.ResumeDisk()
 		n.Resume()
 		n.CatchUp()
@@ -83,6 +84,7 @@ func (s *story) requireProgress() {
 		return nil
 	})
 	s.AwaitRepair()
+	s.requireTimers()
 	if s.config.MaxBytes == 0 {
 		s.AwaitQuotas()
 	}
@@ -98,6 +100,7 @@ func (s *story) requireProgress() {
 	case s.Chance(0.1):
 		s.SettleAfterProbation()
 		s.Run(10 * time.Second) // Silent leases must expire.
+		s.requireNewTimers(60 * time.Millisecond)
 	case s.Chance(0.3):
 		s.endure()
 	case s.Chance(0.1):
@@ -131,6 +134,7 @@ func (s *story) endure() {
 		s.Run(s.Between(0, 2*time.Second))
 		s.requireWrites()
 	}
+	s.requireNewTimers(serveWithin)
 	s.requireWatches()
 }
 

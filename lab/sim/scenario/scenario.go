@@ -155,6 +155,9 @@ func (s *story) tell() {
 	for _, t := range s.teams {
 		t.work()
 	}
+	if s.hasTimers() {
+		s.startTimers()
+	}
 	if s.config.MaxBytes == 0 && s.Chance(0.3) { // With namespaces, so small a limit would refuse all events.
 		s.later(s.Between(0, 2*time.Second), s.changeNamespaces)
 	}
