@@ -33,7 +33,7 @@ type suite struct {
 	nodes   *injection.Injector
 	drivers []*driver
 	relay   relay
-	// upgrades is set if the nodes begin as an older release, which keeps no delays of retries.
+	// upgrades is set if the nodes begin as an older release, which keeps no delays of retries, and has no timers.
 	upgrades bool
 	// appended has when each event was sent, by its ID.
 	appended sync.Map
@@ -215,9 +215,13 @@ func (s *suite) during(ctx context.Context, e workload.Event, meanwhile func(con
 // with a bad node fails the suite, and a slow machine only makes a fault last longer.
 func (s *suite) awaitWork(ctx context.Context) error {
 	since := s.now()
+	kinds := []string{kindWrite, kindEntry, kindRead, kindRenew, kindLookUp, kindHeld, kindPut, kindDelivery}
+	if !s.upgrades {
+		kinds = append(kinds, workTimer)
+	}
 	return eventually(ctx, func() (err error) {
 		for _, d := range s.drivers {
-			for _, kind := range []string{kindWrite, kindEntry, kindRead, kindRenew, kindLookUp, kindHeld, kindPut, kindDelivery} {
+			for _, kind := range kinds {
 				if !d.hasWorkedSince(kind, since) {
 					err = errors.Join(err, fmt.Errorf("the client in %s has had no %s since %v", d.name, kind, since))
 				}

@@ -41,6 +41,9 @@ func (s *suite) startClients() *readers {
 		s.repeat(50*time.Millisecond, func() { s.takeTurn(d, func() { time.Sleep(rand.N(100 * time.Millisecond)) }) })
 		// Each key gets few calls, so that the search for their order is short.
 		s.repeat(20*time.Millisecond, func() { s.changeValue(d, fmt.Sprint(ownPrefix, "value/", valueCalls.Add(1)/30)) })
+		if !s.upgrades {
+			s.repeat(50*time.Millisecond, func() { s.useTimer(d) })
+		}
 	}
 	return s.startReaders()
 }

@@ -46,7 +46,8 @@ type reply struct {
 	// Number is an incarnation, a token, a revision, an attempt or a time in milliseconds.
 	Number uint64
 	Text   string
-	Held   bool
+	// Held says that a lock is held, or that a timer was pending until it was cancelled.
+	Held bool
 }
 
 type place struct {

@@ -166,6 +166,18 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, err error) {
 	case "delete":
 		_, err = d.client.Delete(ctx, c.Name, client.PutOptions{IfRevision: c.Revision})
 
+	case "set_timer":
+		_, err = d.client.SetTimerAfter(ctx, c.Name, c.Instance, time.Duration(c.DelayMs)*time.Millisecond, []byte(c.Text), client.TimerOptions{})
+	case "cancel_timer":
+		_, err = d.client.CancelTimer(ctx, c.Name, c.Instance, client.CancelOptions{})
+		if !errors.Is(err, client.ErrNoTimer) {
+			return reply{Held: err == nil}, err
+		}
+		return r, nil
+	case "timers":
+		page, err := d.client.ListTimers(ctx, client.TimerQuery{Stream: c.Name})
+		return reply{Number: uint64(len(page.Timers))}, err
+
 	case "join":
 		d.made.Store(c.ID, d.join(ctx, c.Name, c.Text, ttl))
 	case "take":

@@ -100,6 +100,15 @@ class Driver:
     async def delete(self, id, name, revision=None):
         await self.client.delete(name, if_revision=revision)
 
+    async def set_timer(self, id, name, instance, text, delay):
+        await self.client.set_timer(name, instance, text, after=delay / 1000)
+
+    async def cancel_timer(self, id, name, instance):
+        return {"held": await self.client.cancel_timer(name, instance)}
+
+    async def timers(self, id, name):
+        return {"number": len([timer async for timer in self.client.timers(name)])}
+
     async def join(self, id, name, text, ttl):
         deliveries = asyncio.Queue()
 

@@ -10,7 +10,7 @@ import sys
 import time
 import unittest
 import uuid
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from unittest import mock
 
@@ -916,6 +916,27 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         with mock.patch.object(Connection, "unary", lapse), self.assertRaisesRegex(RefusedError, "reset or deleted"):
             await asyncio.wait_for(self.client.consume(self.name, f"{self.name}/", mock.AsyncMock()), 60)
+
+    async def test_a_timer_is_set_replaced_listed_and_cancelled_and_fires_with_its_headers(self):
+        client, stream, far = self.client, self.name, datetime(2999, 1, 1, tzinfo=UTC)
+        await client.set_timer(stream, "b", at=far + timedelta(microseconds=1))
+        await client.set_timer(stream, "a", "replaced", after=timedelta(hours=1))
+        await client.set_timer(stream, "a", "två", at=far, if_last="")
+        both = [("a", far.timestamp() * 1000, "två".encode()), ("b", far.timestamp() * 1000 + 1, b"")]
+        for timers in client.timers(stream), client.timers(prefix=stream[:-1]):
+            self.assertEqual([(t.id, t.at_ms, t.data) async for t in timers], both)
+        self.assertEqual([await client.cancel_timer(stream, "b") for _ in range(2)], [True, False])
+
+        await client.set_timer(stream, "a", "now", after=0.0005, headers={"trace": "7"})
+        event = await until(client.watch(stream, since="oldest"), lambda e: e.type == Event.APPENDED)
+        self.assertEqual((event.data, dict(event.headers)), (b"now", {"timer": "a", "trace": "7"}))
+        with self.assertRaises(ConflictError):
+            await client.set_timer(stream, "a", after=0, if_last="")
+        await client.set_timer(stream, "c", at=far, if_last=event.cursor, fence=api.FencingToken(lock="l", token=2))
+        with self.assertRaises(ConflictError):
+            await client.cancel_timer(stream, "c", fence=api.FencingToken(lock="l", token=1))
+        for when in {"at": far.replace(tzinfo=None)}, {"at": time.time()}, {"after": "5"}, {"after": math.nan}:
+            await self.assert_refused("INVALID_ARGUMENT", client.set_timer(stream, "wrong", **when))
 
 
 if __name__ == "__main__":

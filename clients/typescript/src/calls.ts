@@ -21,6 +21,8 @@ const NAMED: Partial<Record<Method, "seen" | "incarnation" | "revision">> = {
   saveCursor: "seen",
   put: "seen",
   delete: "seen",
+  setTimer: "seen",
+  cancelTimer: "seen",
   removeFence: "seen",
   updateGroup: "seen",
   resetGroup: "seen",

@@ -8,6 +8,8 @@ import type * as api from "./generated/tideline.js";
 import { consume, type ConsumeOptions, type Handler } from "./group.js";
 import { type Lease, register, type RegisterOptions } from "./lease.js";
 import { acquire, type Lock, type LockOptions, watchLock } from "./lock.js";
+import { cancelTimer, listTimers, setTimer } from "./timers.js";
+import type { CancelTimerOptions, ListTimersOptions, SetTimerOptions, TimerTime } from "./timers.js";
 import { get, type PutOptions, store } from "./values.js";
 import { now, pause } from "./waiting.js";
 import { offered, watch, type WatchedList, watchRegistrations } from "./watch.js";
@@ -136,6 +138,30 @@ export class Tideline implements AsyncDisposable {
         seen = error.found.seen;
       }
     }
+  }
+
+  /**
+   * Has the cluster append `data` to a stream when a time has come: once, and never early. The event has the header
+   * `timer`, with the id. A pending timer of that stream and id is replaced. A call that fails undoes no later one.
+   */
+  async setTimer(
+    stream: string,
+    id: string,
+    when: TimerTime,
+    data: Payload = "",
+    options: SetTimerOptions = {},
+  ): Promise<void> {
+    await setTimer(this.#cluster, { stream, id, data: bytes(data) }, when, options);
+  }
+
+  /** Ends a pending timer, which then never fires. It is false if there is none, as when that has fired already. */
+  cancelTimer(stream: string, id: string, options: CancelTimerOptions = {}): Promise<boolean> {
+    return cancelTimer(this.#cluster, stream, id, options);
+  }
+
+  /** Yields the pending timers of a stream, or of all under a prefix, in order of stream and id. */
+  timers(source: string | { prefix: string }, options: ListTimersOptions = {}): AsyncGenerator<api.Timer, void> {
+    return listTimers(this.#cluster, source, options);
   }
 
   /**

@@ -21,9 +21,10 @@ export {
   UnknownOutcomeError,
 } from "./errors.js";
 export type * as api from "./generated/tideline.js";
-export type { Event, FencingToken, Registration, Value } from "./generated/tideline.js";
+export type { Event, FencingToken, Registration, Timer, Value } from "./generated/tideline.js";
 export type { ConsumeOptions, Delivery, Handler } from "./group.js";
 export type { Description, Lease, RegisterOptions } from "./lease.js";
 export type { Lock, LockOptions } from "./lock.js";
+export type { CancelTimerOptions, ListTimersOptions, SetTimerOptions, TimerTime } from "./timers.js";
 export type { PutOptions } from "./values.js";
 export { offered, type WatchedList } from "./watch.js";

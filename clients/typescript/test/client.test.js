@@ -633,3 +633,33 @@ test("a member that can't acknowledge says so, and backs off", { timeout: 120_00
   await client.consume(group, `${group}/`, () => undefined, { signal: stop.signal });
   assert.ok(warned[5] - warned[0] > 1500);
 });
+
+test("a timer is set, replaced, listed and cancelled, and fires with its headers", async () => {
+  const [stream, far] = [unique(), new Date("2999-01-01T00:00:00Z")];
+  const pending = async (source) => {
+    const found = [];
+    for await (const { id, atMs, data } of client.timers(source)) found.push([id, Number(atMs), data.toString()]);
+    return found;
+  };
+  const set = (...args) => client.setTimer(stream, ...args);
+  await set("b", { at: far });
+  await set("a", { afterMs: 3_600_000 }, "replaced");
+  await set("a", { at: far }, "två", { ifLast: "" });
+  const both = [
+    ["a", far.getTime(), "två"],
+    ["b", far.getTime(), ""],
+  ];
+  assert.deepEqual([await pending(stream), await pending({ prefix: stream.slice(0, -1) })], [both, both]);
+  assert.deepEqual([await client.cancelTimer(stream, "b"), await client.cancelTimer(stream, "b")], [true, false]);
+
+  await set("a", { afterMs: 0.5 }, "now", { headers: { trace: "7" } });
+  const event = await until(client.watch({ stream }, { since: "oldest" }), ({ type }) => type === "APPENDED");
+  assert.deepEqual([event.data.toString(), event.headers], ["now", { timer: "a", trace: "7" }]);
+  await assert.rejects(set("a", { afterMs: 0 }, "again", { ifLast: "" }), ConflictError);
+  await set("c", { at: far }, "", { ifLast: event.cursor, fence: { lock: "l", token: 2n } });
+  await assert.rejects(client.cancelTimer(stream, "c", { fence: { lock: "l", token: 1n } }), ConflictError);
+  const seconds = new Date(Date.now() / 1000);
+  for (const when of [1000, far, {}, { at: far, afterMs: 1 }, { at: 1 }, { at: seconds }, { afterMs: "5" }]) {
+    await assert.rejects(set("wrong", when), refused("INVALID_ARGUMENT"));
+  }
+});

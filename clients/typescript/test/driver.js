@@ -56,6 +56,10 @@ const commands = {
   put: async ({ name, text, revision }) => ({ number: await client.put(name, text, condition(revision)) }),
   delete: ({ name, revision }) => client.delete(name, condition(revision)),
 
+  set_timer: ({ name, instance, text, delay }) => client.setTimer(name, instance, { afterMs: delay }, text),
+  cancel_timer: async ({ name, instance }) => ({ held: await client.cancelTimer(name, instance) }),
+  timers: async ({ name }) => ({ number: (await client.timers(name).next()).done ? 0 : 1 }),
+
   join({ id, name, text, ttl }) {
     const [queue, leaving] = [new PassThrough({ objectMode: true }), new AbortController()];
     const handler = (event, { attempt }) =>

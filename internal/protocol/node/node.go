@@ -343,7 +343,6 @@ func (n *Node) tick(now time.Duration) {
 	n.reach = n.findReach()
 	n.auth.Tick(now)
 	n.shards.TickLimits(now)
-	n.shards.FireTimers(now)
 	n.sessions.MarkProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
@@ -357,6 +356,7 @@ func (n *Node) tick(now time.Duration) {
 		n.log.History.SweepArchive(now)
 		n.shards.Sweep(now)
 	}
+	n.shards.FireTimers(now) // After the quotas' report, which would take uncommitted events for counted.
 }
 
 func (n *Node) health(now time.Duration) peer.Health {

@@ -21,6 +21,8 @@ _NAMED = {
     "SaveCursor": "seen",
     "Put": "seen",
     "Delete": "seen",
+    "SetTimer": "seen",
+    "CancelTimer": "seen",
     "RemoveFence": "seen",
     "UpdateGroup": "seen",
     "ResetGroup": "seen",

@@ -3,12 +3,13 @@ import math
 import os
 from collections.abc import AsyncGenerator, Awaitable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
+from datetime import datetime, timedelta
 from time import monotonic
 from typing import Self, TypeVar
 
 from google.protobuf.message import Message
 
-from . import _calls, _group, _lock, _values, _watch
+from . import _calls, _group, _lock, _timers, _values, _watch
 from . import tideline_pb2 as api
 from ._cluster import Cluster, InDoubt, closed_error, halted_error
 from ._config import configure
@@ -143,6 +144,48 @@ class Tideline:
                 request.seen = error.found.seen
             else:
                 return
+
+    async def set_timer(
+        self,
+        stream: str,
+        id: str,
+        data: str | bytes = b"",
+        *,
+        at: datetime | None = None,
+        after: float | timedelta | None = None,
+        headers: Mapping[str, str] | None = None,
+        if_last: str | None = None,
+        fence: api.FencingToken | None = None,
+    ) -> None:
+        """Has the cluster append `data` to a stream `at` a time, or `after` a delay: once, and never early.
+
+        The event has the header "timer", with the id. A pending timer of that stream and id is replaced.
+        `if_last` and `fence` are as in `append`. A timer's event moves the stream's head, so a handler that gives
+        `if_last` can't set a fired timer again when it is repeated. A call that fails undoes no later one.
+        """
+        request = api.SetTimerRequest(
+            stream=stream, id=id, data=_bytes(data), headers=headers, if_last=if_last, fence=fence
+        )
+        await _timers.set_timer(self._cluster, request, at, after)
+
+    async def cancel_timer(
+        self, stream: str, id: str, *, if_last: str | None = None, fence: api.FencingToken | None = None
+    ) -> bool:
+        """Ends a pending timer, which then never fires. It is False if there is none, as when that has fired."""
+        request = api.CancelTimerRequest(stream=stream, id=id, if_last=if_last, fence=fence)
+        return await _timers.cancel_timer(self._cluster, request)
+
+    def timers(
+        self, stream: str | None = None, *, prefix: str | None = None, include_unsure: bool = False
+    ) -> AsyncGenerator[api.Timer]:
+        """Yields the pending timers of a stream, or of all under a prefix, in order of stream and id.
+
+        After a loss that is yet to be confirmed it raises DATA_LOSS, unless `include_unsure` asks for what is left.
+        """
+        if (stream is None) == (prefix is None):
+            raise TypeError("give either stream or prefix")
+        request = api.ListTimersRequest(stream=stream, prefix=prefix, include_unsure=include_unsure)
+        return _timers.list_timers(self._cluster, request)
 
     def watch(
         self,
