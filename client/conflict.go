@@ -68,7 +68,7 @@ func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline tim
 
 // withSeenAdvice returns a relayed write's error, which for a conflict says how to try again.
 func withSeenAdvice(r clientcore.Result) error {
-	request.AddSeenAdvice(r, api.Code_CONFLICT)
+	request.AddSeenAdvice(r)
 	return withConflict(r, api.Code_CONFLICT)
 }
 

@@ -86,8 +86,8 @@ func (c *Client) changeTimer(ctx context.Context, operation, stream string, t *a
 	c.origin.Relay(w)
 	r := c.write(ctx, w, c.now(), deadline)
 	if r.Response.GetCode() == api.Code_OVERTAKEN { // Only a gateway's caller gets this, and only it can try again.
-		request.AddSeenAdvice(r, api.Code_OVERTAKEN)
-		return Ack{}, withConflict(r, api.Code_OVERTAKEN)
+		conflict := &api.Response{Code: api.Code_CONFLICT, Next: r.Response.Next}
+		return Ack{}, withSeenAdvice(clientcore.Result{Response: conflict, Err: refused(ErrConflict)})
 	}
 	ack, err := c.ack(r, 1)
 	if err == nil && operation == api.OpSetTimer {

@@ -65,7 +65,6 @@ var limits = map[api.Response_Limit]error{
 var causes = map[api.Code]error{
 	api.Code_FORGOTTEN: errForgotten,
 	api.Code_CONFLICT:  ErrConflict,
-	api.Code_OVERTAKEN: ErrConflict,
 	api.Code_FENCED:    ErrFenced,
 	api.Code_NO_TIMER:  ErrNoTimer,
 	api.Code_NO_LEASE:  ErrNoLease,

@@ -24,7 +24,7 @@ type Conflict struct {
 	Seen uint64
 }
 
-// ConflictIn reads an answer whose code is CONFLICT, OVERTAKEN or FENCED.
+// ConflictIn reads an answer whose code is CONFLICT or FENCED.
 func ConflictIn(answer *api.Response) Conflict {
 	if answer.Code == api.Code_FENCED {
 		return Conflict{FencingToken: answer.Incarnation}
@@ -36,9 +36,9 @@ func ConflictIn(answer *api.Response) Conflict {
 	return found
 }
 
-// AddSeenAdvice has a relayed write's refusal with a code say how to try again. It leaves any other result as it is.
-func AddSeenAdvice(r clientcore.Result, code api.Code) {
-	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && r.Response.GetCode() == code {
+// AddSeenAdvice has a relayed write's conflict say how to try again. It leaves any other result as it is.
+func AddSeenAdvice(r clientcore.Result) {
+	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && r.Response.GetCode() == api.Code_CONFLICT {
 		advice := fmt.Sprintf("the name may have been written since: if you still want this, give seen as %d", r.Response.Next)
 		failure.Detail = strings.TrimPrefix(failure.Detail+"; "+advice, "; ")
 	}

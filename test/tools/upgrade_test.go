@@ -77,3 +77,16 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 		return fmt.Sprintf("%s\nmost have refused: %t", ends, len(refused) >= 2)
 	}, "most have refused: true")
 }
+
+func TestTheLastReleaseTakesOnlyBackupsWithoutTimers(t *testing.T) {
+	released, today := filepath.Join(buildLastRelease(t), "bin/tideline"), clustertest.Binary(t)
+	c, file := startCluster(t), filepath.Join(t.TempDir(), "backup")
+	run(t, released, "backup", file, "--addr", c.addr)
+	run(t, today, "backup", file, "--addr", c.addr)
+	run(t, released, "restore", file, "--check")
+
+	run(t, today, "timer", "set", "orders", "t", "--after", "1h", "--addr", c.addr)
+	expect(t, attempt(t, released, "backup", file, "--addr", c.addr), "no backup was made", "upgrade")
+	run(t, today, "backup", file, "--addr", c.addr)
+	expect(t, attempt(t, released, "restore", file, "--check"), "use a newer tideline")
+}
