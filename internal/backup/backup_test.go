@@ -82,7 +82,7 @@ func TestDamageIsNeverRestored(t *testing.T) {
 	if _, err := Verify(io.MultiReader(bytes.NewReader(file), bytes.NewReader(file[len(formatLine(api.PlainBackupFormat)):])), quiet); err == nil {
 		t.Error("two backups in one file passed")
 	}
-	if _, err := Verify(strings.NewReader(formatName+"5\n"), quiet); err == nil || !strings.Contains(err.Error(), "newer") {
+	if _, err := Verify(strings.NewReader(formatLine(api.BackupFormat+1)), quiet); err == nil || !strings.Contains(err.Error(), "newer") {
 		t.Errorf("a later format gave %v", err)
 	}
 }
