@@ -18,3 +18,17 @@ The figure is coarse: followers ask once a second, and repair looks twice a seco
 
 `recover` revokes them all, so `token create --from` makes them again from a saved list. The first try took 108 s for 1,000: each creation had four pauses of 25 ms. Those now begin at 1 ms.
 A cluster has at most 1,024 tokens, so 1,500 machines must share some. That limit was left, since every node holds the whole table.
+
+## The drill
+
+Four near nodes and three far ones ran with TLS and tokens, 64 shards, and 60 ms between the regions, under 8,000 appends a second. The near ones were killed together. This is one run, on six cores of an overloaded machine.
+
+| step | result |
+| --- | --- |
+| The far zone's stated lag | Unknown and then up to 8.4 s, for 6 s after the load began, and then 1.4 s. The near zones had 0.7 to 2.2 s. |
+| `recover --dry-run` | 0.4 s. It gave a time 0.7 s before the loss. |
+| `recover` | 1.4 s, until every shard served. There was no loss to accept. |
+| 1,000 tokens from a list | 30 s |
+| Acknowledged events that were missing | None of 113,556. The line between the regions still delivered what was in it. |
+
+`TestAStandbyZoneHasAllThatItSaysItHas` follows the same steps with a far zone that was frozen, and so does lose events.
