@@ -90,6 +90,7 @@ type Tuning struct {
 	PendingBytes         int
 	PageRecords          int
 	NoHandovers          bool
+	NoTakeovers          bool
 }
 
 func (c Config) withDefaults() Config {

@@ -24,6 +24,10 @@ type ShardMessages struct {
 	Handovers []shardmap.Handover `cbor:"10,keyasint,omitempty"`
 	// Tails are a follower's uncommitted records, which go with its seals and its answers to them.
 	Tails []record.Run `cbor:"11,keyasint,omitempty"`
+	// Agreements pass between two followers. Waivers go from a writer that plans a handover to its
+	// followers, and come back from those that will agree to no takeover. Both need api.ClusterVersion4.
+	Agreements []Agreement `cbor:"20,keyasint,omitempty"`
+	Waivers    []At        `cbor:"21,keyasint,omitempty"`
 }
 
 // At names an epoch of a shard.
@@ -93,6 +97,21 @@ type Sealed struct {
 	Sure bool `cbor:"66,keyasint,omitempty"`
 	// Checkpointed then has the records of this epoch and later ones that the sender's checkpoint has applied, in order.
 	Checkpointed []record.Stretch `cbor:"212,keyasint,omitempty"`
+	// Accepted is the takeover that the sender has accepted, if any. It will accept no other.
+	Accepted *shardmap.Takeover `cbor:"240,keyasint,omitempty"`
+}
+
+// An Agreement says how far a follower has come in a takeover. See shardmap/takeover.go.
+type Agreement struct {
+	At At `cbor:"1,keyasint"`
+	// Writer is the follower that has asked, and will write the next epoch.
+	Writer shardmap.NodeID `cbor:"2,keyasint"`
+	// Tail is the sender's when it sealed the epoch.
+	Tail record.Offset `cbor:"3,keyasint,omitempty"`
+	// Saved means that the sender has synced its acceptance, and all the records up to the end.
+	Saved bool `cbor:"4,keyasint,omitempty"`
+	// Declined means that the sender takes no further part, so that a recovery must end the epoch.
+	Declined bool `cbor:"5,keyasint,omitempty"`
 }
 
 // A Copy asks a node to get and sync a range of a sealed epoch. It comes back

@@ -35,7 +35,8 @@ const (
 	// A commit takes two replicas, so one of those two is among them.
 	AllButOne
 	// TheWriter means that the writer has replied without having restarted. It has
-	// synced every record that it ever sent, and will commit no more.
+	// synced every record that it ever sent, and will commit no more. That is not enough
+	// if its followers may have agreed on an end which no reply shows.
 	TheWriter
 	// EveryDisk means that every remaining replica has replied. A restarted one may have
 	// an old disk, but at most one disk is bad, so each committed record is on a good one.
@@ -66,6 +67,10 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 	tail, held := uncertainTail(max(segment.Start, committed), replies)
 	// Replicas store records in order, so a record after a gap shows that a disk is damaged.
 	damaged := held.End() > tail.To
+	agreed := Agreed(replies, tail)
+	if agreed != nil {
+		tail = record.Range{From: min(tail.From, agreed.End), To: agreed.End}
+	}
 
 	var certain, lost, spoiled, awaited int
 	var fromWriter bool
@@ -88,11 +93,11 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 	switch {
 	case certain >= len(segment.Replicas)-1:
 		return tail, AllButOne
-	case fromWriter:
+	case fromWriter && (agreed != nil || !segment.FollowersMayEnd):
 		return tail, TheWriter
 	case awaited > 0:
 		return tail, Incomplete
-	case lost+spoiled < 2 && (lost == 0 || !damaged):
+	case fromWriter, lost+spoiled < 2 && (lost == 0 || !damaged):
 		// Any gap is on the only bad disk. The good ones lack its records, so none was committed.
 		return tail, EveryDisk
 	case damaged:
@@ -101,6 +106,17 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 		return held[len(held)-1], TooManyBadDisks
 	}
 	return tail, TooManyBadDisks
+}
+
+// Agreed returns the takeover that the epoch must end by, since the followers may have gone on from it, or nil.
+// If the replies lack records below its end, some follower has not synced them, and so none has gone on.
+func Agreed(replies []Reply, tail record.Range) *shardmap.Takeover {
+	for _, reply := range replies {
+		if reply.Accepted != nil && reply.Accepted.End <= tail.To {
+			return reply.Accepted
+		}
+	}
+	return nil
 }
 
 // uncertainTail returns the records from an offset on that may or may not have been
@@ -173,6 +189,10 @@ func (s *Shard) decide(now time.Duration) bool {
 		s.log.Count(coverage.LostReplica)
 	}
 	r.decidedAt, r.tail, r.evidence = now, tail, evidence
+	r.agreed = Agreed(r.answers, tail)
+	if r.agreed != nil {
+		s.log.Count(coverage.ClosedAsAgreed)
+	}
 	for _, reply := range r.answers {
 		if len(reply.Held.Gaps(tail)) == 0 {
 			r.holders = append(r.holders, reply.From.Node)

@@ -21,6 +21,8 @@ type handover struct {
 	proposed bool
 	// drainingSince is when it found a plan in the map and stopped numbering records, or 0.
 	drainingSince time.Duration
+	// waived is set once a follower has promised to agree to no takeover, which would begin another epoch than the plan's.
+	waived bool
 }
 
 // handovers is the log's work on all of them.
@@ -46,6 +48,7 @@ func (s *Shard) proposePlan(change placement.Change) bool {
 	}
 	s.countReplicas(replicas)
 	s.handover.proposed = true
+	s.askForWaiver()
 	l.plans = append(l.plans, shardmap.Plan{Shard: s.ID, Epoch: s.segment.Epoch, Replicas: replicas, Reason: change.Reason})
 	return true
 }
@@ -63,13 +66,45 @@ func (s *Shard) followPlan() {
 	}
 }
 
+func (s *Shard) needsWaiver() bool { return s.segment.FollowersMayEnd && !s.handover.waived }
+
+// askForWaiver runs beside the plan's way through the epoch store, so as a rule no append waits for the answer.
+func (s *Shard) askForWaiver() {
+	if !s.needsWaiver() {
+		return
+	}
+	for _, f := range s.segment.Replicas[1:] {
+		e := s.log.ToNode(f.Node, peer.Control)
+		e.Waivers = append(e.Waivers, s.at())
+	}
+}
+
+func (l *Log) repeatWaivers() {
+	for _, s := range l.draining {
+		if s.isDraining() {
+			s.askForWaiver()
+		}
+	}
+}
+
+// onWaiver takes the writer's request at a follower, and the answer at the writer. A sealed follower may have agreed already.
+func (s *Shard) onWaiver(from peer.Sender, at peer.At) {
+	if s.follower(from, at) != nil {
+		s.handover.waived = true
+	} else if s.open() && at == s.at() && from.Replica() == s.segment.Writer() {
+		s.agreement.withdrawn = true
+		e := s.log.To(from.Addr, peer.Control)
+		e.Waivers = append(e.Waivers, at)
+	}
+}
+
 func (s *Shard) isDraining() bool { return s.handover.drainingSince != 0 }
 
 // isAhead reports whether the epoch store may lack the open epoch. No checkpoint is saved
 // meanwhile: after a restart, its offset would pass for a committed one of the epoch before.
 func (s *Shard) isAhead() bool { return s.log.Map.IsAhead(s.ID) }
 
-// flushHandovers proposes the new plans, and begins the next epoch of each shard that has drained.
+// flushHandovers proposes the new plans, and begins the next epoch of each shard that has drained, or whose takeover is agreed.
 func (l *Log) flushHandovers() {
 	if len(l.plans) > 0 {
 		l.store.Propose(shardmap.Command{Plans: l.plans})
@@ -79,7 +114,7 @@ func (l *Log) flushHandovers() {
 	l.draining = slices.DeleteFunc(l.draining, func(s *Shard) bool {
 		switch {
 		case !s.isDraining() || s.recovery != nil:
-		case s.commit == s.window.end():
+		case s.commit == s.window.end() && !s.needsWaiver():
 			l.Count(coverage.HandedOver)
 			drained = append(drained, shardmap.Handover{Shard: s.ID, Next: s.Info().PlannedFrom(s.window.end())})
 		case !s.open() || l.Now()-s.handover.drainingSince > timing.LongestDrain:
@@ -90,16 +125,17 @@ func (l *Log) flushHandovers() {
 		}
 		return true
 	})
-	if len(drained) == 0 {
+	begun := append(drained, l.agreedHandovers()...)
+	if len(begun) == 0 {
 		return
 	}
 	for _, member := range l.Map.Members {
 		if member.ID != l.ID() {
 			e := l.To(member.Addr, peer.Replication) // Behind the epoch's last records, which a follower would otherwise have to fetch.
-			e.Handovers = append(e.Handovers, drained...)
+			e.Handovers = append(e.Handovers, begun...)
 		}
 	}
-	l.store.TakeUp(drained)
+	l.store.TakeUp(begun)
 	l.store.RecordHandovers()
 }
 

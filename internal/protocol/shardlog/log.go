@@ -9,7 +9,8 @@
 //	commit.go     commit what two replicas have synced
 //	state.go      apply it to the shard's App, and have the write answered
 //
-// An epoch ends when policy.go finds a reason. A writer that can commit hands over (handover.go).
+// An epoch ends when policy.go finds a reason. A writer that can commit hands over (handover.go),
+// and the followers of a silent one agree on a takeover (takeover.go).
 // Otherwise recover.go drives four steps, and two more follow on every node that the new map reaches:
 //
 //	seal.go       stop the replicas and learn their tails
@@ -78,6 +79,9 @@ type EpochStore interface {
 	Propose(shardmap.Command)
 	TakeUp([]shardmap.Handover)
 	RecordHandovers()
+	MayAccept() bool
+	Accept(t shardmap.Takeover, saved func())
+	Accepted(record.ShardID, record.Epoch) *shardmap.Takeover
 }
 
 // Config holds the log's limits.
@@ -96,6 +100,8 @@ type Config struct {
 	RepairBytesPerSecond int
 	// NoHandovers has a writer seal its epoch for every change, as it otherwise does only if it can't plan one. It is for tests.
 	NoHandovers bool
+	// NoTakeovers has followers end no epoch without the epoch store. It is for tests too.
+	NoTakeovers bool
 }
 
 // A Log holds all the shards of one node.
@@ -112,6 +118,8 @@ type Log struct {
 	dirty, untold, asking worklist
 	applying
 	handovers
+	// agreeing has the shards that this node is taking over by agreement, or is letting the other follower take over.
+	agreeing []*Shard
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
 	ended      []endedEpochs
@@ -212,6 +220,12 @@ func (l *Log) Receive(e *peer.Envelope) {
 	for _, run := range e.Tails {
 		l.with(run.Shard, func(s *Shard) { s.onTail(e.From, run) })
 	}
+	for _, m := range e.Agreements {
+		l.with(m.At.Shard, func(s *Shard) { s.onAgreement(e.From, m) })
+	}
+	for _, m := range e.Waivers {
+		l.with(m.Shard, func(s *Shard) { s.onWaiver(e.From, m) })
+	}
 	for _, m := range e.Seals {
 		l.with(m.Shard, func(s *Shard) { s.onSeal(e.From, m) })
 	}
@@ -247,6 +261,8 @@ func (l *Log) Tick() {
 	if changed := l.detector.Changed(); changed || sweep {
 		l.review(now, sweep)
 	}
+	l.giveUpAgreements(now)
+	l.repeatWaivers()
 	l.pressRecoveries(now)
 	l.History.ExpireFetches(now)
 	l.checkpointSender.tick()

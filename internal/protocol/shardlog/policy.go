@@ -45,7 +45,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
 	for _, s := range l.shards {
-		if s.recovery != nil || s.isDraining() {
+		if s.recovery != nil || s.isDraining() || s.isAgreeing() {
 			continue
 		}
 		change := cluster.Review(s.view(now))
@@ -70,7 +70,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if branch, counted := branches[change.Reason]; counted {
 			l.Count(branch)
 		}
-		if !s.proposePlan(change) {
+		if !s.proposePlan(change) && !s.proposeTakeover(change) {
 			s.startRecovery(change.Reason, change.Writer)
 		}
 	}
@@ -135,8 +135,12 @@ func (s *Shard) Moving() bool {
 
 // successors returns the next epoch's replicas.
 func (s *Shard) successors() []shardmap.Replica {
-	if planned := s.Info().Planned; planned != nil && !s.Info().IsAbandoned() {
-		return planned.Replicas
+	switch info, agreed := s.Info(), s.recovery.agreed; {
+	case info.IsAbandoned():
+	case agreed != nil:
+		return s.log.Map.HandoverOf(*agreed).Next.Replicas
+	case info.Planned != nil:
+		return info.Planned.Replicas
 	}
 	return s.bestReplicas()
 }

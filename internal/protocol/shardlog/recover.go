@@ -32,6 +32,8 @@ type recovery struct {
 	tail      record.Range
 	holders   []shardmap.NodeID
 	evidence  Evidence
+	// agreed is the takeover that a follower has accepted, or nil.
+	agreed *shardmap.Takeover
 }
 
 // WillEndOnAGuess reports whether the epoch is abandoned, and may have been followed by another:
@@ -72,8 +74,10 @@ func (s *Shard) endChange(next shardmap.Segment) {
 		s.noteEnded(r.reason, r.evidence.String(), r.began)
 	} else if s.isDraining() {
 		s.noteEnded(next.Reason, "a handover", s.handover.drainingSince)
+	} else if s.agreement.writer == s.log.ID() {
+		s.noteEnded(next.Reason, "the followers' agreement", s.agreement.began)
 	}
-	s.recovery, s.handover = nil, handover{}
+	s.recovery, s.handover, s.agreement = nil, handover{}, agreement{}
 }
 
 // endedEpochs sums up, for the log, the changes of one kind that a new map has ended.

@@ -42,6 +42,9 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		s.store() // The records that came with the seal.
 	}
 	s.seal(at.Epoch)
+	if current {
+		s.agreement.withdrawn = true // The answer may say that it has accepted nothing.
+	}
 	if !current && at.Epoch == s.Info().RebuiltIn && s.foundEpoch == 0 {
 		s.findEpoch(func() { s.onSeal(from, at) })
 		return
@@ -62,6 +65,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			sealed.DoubtedAt = s.log.UnixSeconds() // Nothing on a disk tells a restart from a snapshot that was put back.
 		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
+		sealed.Accepted = s.log.store.Accepted(s.ID, at.Epoch)
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
 		if !sealed.Sure && at.Epoch == s.Info().RebuiltIn {
 			sealed.Checkpointed = s.foundApplied

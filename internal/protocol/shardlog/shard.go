@@ -52,6 +52,8 @@ type Shard struct {
 
 	recovery *recovery
 	handover handover
+	// agreement is a follower's part in a takeover.
+	agreement agreement
 	// sharedTailOf is the last epoch whose tail this node has sent to the other follower.
 	sharedTailOf record.Epoch
 	// enteredAt is when this node took up the open epoch.

@@ -22,16 +22,27 @@ const leastSharedBytes = 2 << 10
 func (s *Shard) shareTail(e *peer.Envelope, to shardmap.NodeID) {
 	_, isReplica := s.segment.On(to)
 	isFellow := isReplica && to != s.log.ID() && to != s.segment.Writer().Node
-	if !s.isReplica || s.writer != nil || !isFellow || s.sharedTailOf == s.segment.Epoch || s.commit >= s.tail || !s.window.has(s.commit) {
+	if !s.isReplica || s.writer != nil || !isFellow || s.sharedTailOf == s.segment.Epoch || s.commit >= s.tail {
 		return
 	}
 	s.sharedTailOf = s.segment.Epoch
-	lane := s.log.laneTo(to)
-	room := max(lane.window.CarriedIn(timing.Tick), leastSharedBytes) - lane.sharedBytes
-	if records, bytes := s.window.appendRecords(nil, s.commit, s.tail, room); bytes < room {
-		lane.sharedBytes += bytes
-		e.Tails = append(e.Tails, record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.commit, Records: records})
+	s.shareFrom(e, to, s.commit, 1)
+}
+
+// shareFrom adds the records from an offset up to the tail, and reports whether they were at hand and fitted in so many ticks.
+func (s *Shard) shareFrom(e *peer.Envelope, to shardmap.NodeID, first record.Offset, ticks int) bool {
+	if !s.window.has(first) {
+		return false
 	}
+	lane := s.log.laneTo(to)
+	room := ticks*max(lane.window.CarriedIn(timing.Tick), leastSharedBytes) - lane.sharedBytes
+	records, bytes := s.window.appendRecords(nil, first, s.tail, room)
+	if bytes >= room {
+		return false
+	}
+	lane.sharedBytes += bytes
+	e.Tails = append(e.Tails, record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: first, Records: records})
+	return true
 }
 
 // onTail takes the other follower's records into the window. An unsealed replica stores them as if the writer

@@ -96,6 +96,8 @@ type Close struct {
 	// Checkpointed has, in order, the records of Epoch and of forgotten later ones that a survivor's checkpoint shows to be committed.
 	// It needs api.ClusterVersionCertain as well.
 	Checkpointed []record.Stretch `cbor:"213,keyasint,omitempty"`
+	// Agreed says that a follower has accepted End and the first of Replicas. It needs api.ClusterVersion4: see takeover.go.
+	Agreed bool `cbor:"240,keyasint,omitempty"`
 }
 
 // So many offsets and epochs are skipped after a guessed end if the Floor is no help, so that no
@@ -236,6 +238,10 @@ func (m *Map) close(c Close) {
 	if c.LeapTo != 0 {
 		m.awaitLeap(m.edit(c.Shard), c)
 	}
+	if c.Agreed && !m.Shards[c.Shard].IsAbandoned() {
+		m.closeAsAgreed(c)
+		return
+	}
 	var exact bool
 	c.End, exact = m.endBeforeLeap(c)
 	if s := m.Shards[c.Shard]; s.Planned != nil && !s.IsAbandoned() {
@@ -249,8 +255,8 @@ func (m *Map) close(c Close) {
 		return
 	}
 	s, shared := m.edit(c.Shard), c.End
-	// A writer needs no epoch store to begin a planned epoch, so no confirmation rules that out.
-	if m.endsOnAGuess(s) && (!c.Confirmed || s.Planned != nil) {
+	// It takes no epoch store to begin a planned or an agreed epoch, so no confirmation rules that out.
+	if m.endsOnAGuess(s) && (!c.Confirmed || s.Planned != nil || c.Agreed) {
 		last, end := c.Epoch, c.End
 		if s.RebuiltIn == c.Epoch {
 			c = s.keepCheckpointed(c)
@@ -266,6 +272,7 @@ func (m *Map) close(c Close) {
 	c.Epoch, c.End = m.skipAll(s, c.Epoch, c.End, exact)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
+		FollowersMayEnd: m.letsFollowersEnd(c.Replicas),
 	}, s.Base())
 }
 

@@ -33,7 +33,7 @@ type Handover struct {
 
 // Close returns the close that records the handover in the epoch store.
 func (h Handover) Close() Close {
-	return Close{Shard: h.Shard, Epoch: h.Next.Epoch - 1, End: h.Next.Start, Sure: h.Next.Start, Replicas: h.Next.Replicas, Reason: h.Next.Reason}
+	return Close{Shard: h.Shard, Epoch: h.Next.Epoch - 1, End: h.Next.Start, Sure: h.Next.Start, Replicas: h.Next.Replicas, Reason: h.Next.Reason, Agreed: h.isAgreed()}
 }
 
 // TakesPlan reports whether the open epoch has no plan, and its close would skip no epochs or offsets.
@@ -47,6 +47,7 @@ func (m *Map) plan(p Plan) {
 	}
 	if s := m.Shards[p.Shard]; s.Open().Epoch == p.Epoch && s.TakesPlan() {
 		m.edit(p.Shard).Planned = &Segment{Epoch: p.Epoch + 1, Replicas: p.Replicas, WriterAddr: m.Addr(p.Replicas[0].Node), Reason: p.Reason}
+		m.Shards[p.Shard].Planned.FollowersMayEnd = m.letsFollowersEnd(p.Replicas)
 	}
 }
 

@@ -22,6 +22,8 @@ type Segment struct {
 	// WriterAddr outlives the writer's membership, for the answers to retries.
 	WriterAddr string `cbor:"4,keyasint"`
 	Reason     Reason `cbor:"6,keyasint,omitempty"`
+	// FollowersMayEnd says that the two followers may end the epoch between themselves. See takeover.go.
+	FollowersMayEnd bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Writer returns the segment's writer, or zero in epoch 0.

@@ -13,6 +13,7 @@ const (
 	offsetReused
 	operatorNeeded
 	endMoved
+	twoNextEpochs
 )
 
 var violations = [...]error{
@@ -20,6 +21,7 @@ var violations = [...]error{
 	offsetReused:   errors.New("clients were told of two records at one offset"),
 	operatorNeeded: errors.New("the epoch can't close unless an operator accepts a loss"),
 	endMoved:       errors.New("the map has closed an epoch at another offset than its handover did"),
+	twoNextEpochs:  errors.New("the followers may begin another epoch than the map or the writer does"),
 }
 
 // check holds each record that a client may know of to the promises: it keeps its

@@ -34,14 +34,18 @@ type inquiry struct {
 	// map's marks, a replica's memory or a checkpoint.
 	start, committed offset
 	seats            int
-	replies          [shardmap.Copies]replies
+	replies          [shardmap.Copies]answers
 	removed          [shardmap.Copies]bool
+	followersMayEnd  bool
+	// acceptedEnd is the one in any reply that has an acceptance.
+	acceptedEnd offset
 }
 
 // An answer is the reply that one recovery has from a seat.
 type answer struct {
 	from seat
 	reply
+	accepted bool
 }
 
 // A decision is an end that a recovery may choose, unless its evidence is too weak.
@@ -49,6 +53,7 @@ type answer struct {
 type decision struct {
 	from, end offset
 	evidence  shardlog.Evidence
+	agreed    bool
 	// answers is one choice that leads to the decision.
 	answers []answer
 }
@@ -60,6 +65,9 @@ func (d *decision) String() string {
 		if a.from == 0 {
 			who = "the writer"
 		}
+		if a.accepted {
+			who += " that has accepted"
+		}
 		heard = append(heard, fmt.Sprintf("%s (%v)", who, a.reply))
 	}
 	return fmt.Sprintf("a recovery hears %s, and chooses the end %d by %q", cmp.Or(strings.Join(heard, " and "), "nobody"), d.end, d.evidence)
@@ -67,7 +75,7 @@ func (d *decision) String() string {
 
 // repeats reports whether two decisions lead to the same copies and the same close.
 func (d *decision) repeats(other *decision) bool {
-	return d.evidence.Sufficient() && other.evidence.Sufficient() && d.from == other.from && d.end == other.end
+	return d.evidence.Sufficient() && other.evidence.Sufficient() && d.from == other.from && d.end == other.end && d.agreed == other.agreed
 }
 
 // decisions returns each decision that some choice among the replies leads to, and
@@ -75,6 +83,7 @@ func (d *decision) repeats(other *decision) bool {
 func (m *shard) decisions(s *state) []*decision {
 	nodes, count := s.seats()
 	q := inquiry{start: s.start[s.open], committed: s.start[s.open], seats: count}
+	_, _, q.followersMayEnd = m.followersMayEnd(s)
 	last := s.open
 	if m.mutant == savedBeforeClose {
 		last = s.latest()
@@ -85,7 +94,10 @@ func (m *shard) decisions(s *state) []*decision {
 	for i, n := range nodes[:count] {
 		q.replies[i], q.removed[i] = s.nodes[n].replies, s.nodes[n].removed
 		if m.mutant == lostDiskHasNothing && q.removed[i] {
-			q.replies[i].add(reply{standing: vouchedFor})
+			q.replies[i][0].add(reply{standing: vouchedFor})
+		}
+		if q.replies[i][1] != 0 {
+			q.acceptedEnd = m.agreedEnd(s)
 		}
 	}
 	known, ok := m.decided.Load(q)
@@ -98,9 +110,8 @@ func (m *shard) decisions(s *state) []*decision {
 func (m *shard) decide(q inquiry) (decisions []*decision) {
 	for answers := range q.choices(seat(q.seats)) {
 		for committed := q.start; committed <= q.committed; committed++ {
-			tail, evidence := m.chooseEnd(q, committed, answers)
-			d := decision{from: offset(tail.From), end: offset(tail.To), evidence: evidence}
-			if evidence != shardlog.Incomplete && !slices.ContainsFunc(decisions, d.repeats) {
+			d := m.chooseEnd(q, committed, answers)
+			if d.evidence != shardlog.Incomplete && !slices.ContainsFunc(decisions, d.repeats) {
 				d.answers = slices.Clone(answers)
 				decisions = append(decisions, new(d))
 			}
@@ -117,13 +128,18 @@ func (q inquiry) choices(seats seat) iter.Seq[[]answer] {
 			return
 		}
 		last := seats - 1
-		replies := q.replies[last].list()
+		var heard []answer
+		for i, replies := range q.replies[last] {
+			for _, r := range replies.list() {
+				heard = append(heard, answer{last, r, i == 1})
+			}
+		}
 		for others := range q.choices(last) {
 			if !yield(others) {
 				return
 			}
-			for _, r := range replies {
-				if !yield(append(others, answer{last, r})) {
+			for _, a := range heard {
+				if !yield(append(others, a)) {
 					return
 				}
 			}
@@ -137,7 +153,7 @@ const (
 )
 
 // chooseEnd puts the answers to the real code.
-func (m *shard) chooseEnd(q inquiry, committed offset, answers []answer) (record.Range, shardlog.Evidence) {
+func (m *shard) chooseEnd(q inquiry, committed offset, answers []answer) decision {
 	replicas := make([]shardmap.Replica, 0, shardmap.Copies)
 	for i := range seat(q.seats) {
 		replicas = append(replicas, shardmap.Replica{Node: i, Boot: namedBoot})
@@ -150,12 +166,16 @@ func (m *shard) chooseEnd(q inquiry, committed offset, answers []answer) (record
 		}
 		message.Tail, message.Held = record.Offset(a.tail), a.held.ranges()
 		message.Trusted = a.standing == vouchedFor || m.mutant == restartedIsCertain
+		if a.accepted && m.mutant != acceptanceIgnored {
+			message.Accepted = &shardmap.Takeover{End: record.Offset(q.acceptedEnd)}
+		}
 		messages = append(messages, message)
 	}
 	segment := shardmap.Segment{Start: record.Offset(q.start), Replicas: replicas}
+	segment.FollowersMayEnd = q.followersMayEnd && m.mutant != writerEndsAlone
 	tail, evidence := shardlog.ChooseEnd(segment, record.Offset(committed), messages, func(i seat) bool { return !q.removed[i] })
 	if m.mutant == oneReplyIsEnough && slices.ContainsFunc(answers, func(a answer) bool { return a.standing == running }) {
 		evidence = shardlog.AllButOne
 	}
-	return tail, evidence
+	return decision{from: offset(tail.From), end: offset(tail.To), evidence: evidence, agreed: shardlog.Agreed(messages, tail) != nil}
 }

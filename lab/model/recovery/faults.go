@@ -25,7 +25,7 @@ func (m *shard) spoilDisk(s state, n nodeID, out *steps) {
 		return
 	}
 	node.bad, node.suspect = true, true
-	s.badDisks, s.spoiledIn = s.badDisks+1, s.open+epoch(bit(s.planned))
+	s.badDisks, s.spoiledIn = s.badDisks+1, s.open+epoch(bit(s.planned || s.takenOver))
 	out.Add(m.settle(s), "%v's disk goes bad", n)
 	if m.mutant == damageForgottenEarly && s.open <= m.epochs && m.active(*node.in(s.open)) {
 		node.suspect = false
@@ -43,7 +43,7 @@ func (n *node) mayHold(held, written offsets) bool {
 // with a node that has taken no part yet.
 func (m *shard) remove(s state, n nodeID, out *steps) {
 	if node := &s.nodes[n]; node.bad && !node.removed {
-		node.removed, s.spoiledIn = true, s.open+epoch(bit(s.planned))
+		node.removed, s.spoiledIn = true, s.open+epoch(bit(s.planned || s.takenOver))
 		out.Add(s, "the map removes %v", n)
 	}
 }

@@ -12,7 +12,7 @@ func (s *state) latest() epoch { return s.open + epoch(bit(s.handedOver)) }
 // plan has the map fix the replicas of the next epoch while the open one goes on. A proposal
 // may arrive late, so that can happen whatever has become of the writer.
 func (m *shard) plan(s state, out *steps) {
-	if !m.handovers || s.planned || s.open >= m.epochs {
+	if !m.handovers || s.planned || s.takenOver || s.open >= m.epochs {
 		return
 	}
 	s.planned = true
@@ -23,7 +23,7 @@ func (m *shard) plan(s state, out *steps) {
 
 // handOver has a writer whose records are all committed leave its epoch, and tell the others that the planned one has begun.
 func (m *shard) handOver(s state, n nodeID, out *steps) {
-	if !s.planned || s.handedOver {
+	if !s.planned || s.handedOver && !s.takenOver || !m.hasWaiver(&s) {
 		return
 	}
 	r := *s.nodes[n].in(s.open)
@@ -32,6 +32,9 @@ func (m *shard) handOver(s state, n nodeID, out *steps) {
 	running := !r.restarted || m.mutant == restartedWriterHandsOver
 	if !entitled || !running || !committed && m.mutant != handoverBeforeCommit {
 		return
+	}
+	if s.takenOver {
+		s.broken = twoNextEpochs
 	}
 	s.nodes[n].sealThrough(s.open)
 	s.handedOver = true
@@ -42,6 +45,9 @@ func (m *shard) handOver(s state, n nodeID, out *steps) {
 // recordHandover has the map take the close of a handover, which every node that has heard of it proposes.
 func (m *shard) recordHandover(s state, out *steps) {
 	if s.handedOver {
+		if !s.takenOver && m.mayYetTakeOver(&s) {
+			s.broken = twoNextEpochs
+		}
 		m.openPlanned(s, s.start[s.open+1], "the handover's close arrives", out)
 	}
 }

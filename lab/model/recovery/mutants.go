@@ -48,6 +48,20 @@ const (
 	restartedWriterHandsOver
 	// followerHandsOver is a successor that begins the planned epoch in the place of a silent writer.
 	followerHandsOver
+
+	handoverWithoutWaiver
+	// sealedFollowerWaives is one that promises the writer to take no part in a takeover, though it has joined one.
+	sealedFollowerWaives
+	// writerEndsAlone is a recovery that hears the running writer, and no follower that is certain.
+	writerEndsAlone
+	acceptanceIgnored
+	acceptsAfterSeal
+	shorterTailEnds
+	oneAcceptanceIsEnough
+	confirmsUnsyncedTail
+	confirmsUnsavedAcceptance
+	// askerSavesNothing is a new writer that relies on the other follower's disk alone for the acceptance.
+	askerSavesNothing
 )
 
 // mutantNames start with the simulator's number for the same mutant, if it has one.
@@ -85,6 +99,17 @@ var mutantNames = [...]string{
 	replyAfterHandover:       "6h-reply-after-handover",
 	restartedWriterHandsOver: "restarted-writer-hands-over",
 	followerHandsOver:        "follower-hands-over",
+
+	handoverWithoutWaiver:     "6i-handover-without-waiver",
+	sealedFollowerWaives:      "sealed-follower-waives",
+	writerEndsAlone:           "6j-writer-ends-alone",
+	acceptanceIgnored:         "6k-acceptance-ignored",
+	acceptsAfterSeal:          "6l-accepts-after-seal",
+	shorterTailEnds:           "6m-shorter-tail-ends",
+	oneAcceptanceIsEnough:     "6n-one-acceptance-is-enough",
+	confirmsUnsyncedTail:      "confirms-unsynced-tail",
+	confirmsUnsavedAcceptance: "6o-confirms-unsaved-acceptance",
+	askerSavesNothing:         "asker-saves-nothing",
 }
 
 // resumes reports whether a replica goes on in its epoch after a restart.

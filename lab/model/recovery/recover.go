@@ -10,9 +10,14 @@ import (
 // seal has a replica of the open epoch receive a seal, which any node may send at any time.
 // Sealing a closed epoch would only stop a replica that need not go on anyway.
 func (m *shard) seal(s state, n nodeID, out *steps) {
-	if s.open > m.epochs || !m.active(*s.nodes[n].in(s.open)) {
+	if s.open > m.epochs {
 		return
 	}
+	a := &s.nodes[n].agreement
+	if !m.active(*s.nodes[n].in(s.open)) && (!a.joined || a.withdrawn) {
+		return
+	}
+	a.withdrawn = a.joined
 	s.nodes[n].sealThrough(s.open)
 	out.Add(m.settle(s), "%v seals epoch %d", n, s.open)
 }
@@ -35,8 +40,17 @@ func (m *shard) reply(s *state, n nodeID) {
 	r := *node.in(s.open)
 	final := r.sealed || !m.active(r) || m.mutant == tailWithoutSeal
 	synced := node.queued.of(s.open) == 0 || m.mutant == replyBeforeSync
-	if r.role == outsider || !final || !synced {
+	agreeing := node.agreement.joined && !node.agreement.withdrawn && !r.restarted
+	if r.role == outsider || !final || !synced || agreeing {
 		return
+	}
+	with, without := node.mayShowAcceptance(r.restarted)
+	add := func(r reply) {
+		for i, may := range [...]bool{without, with} {
+			if may {
+				node.replies[i].add(r)
+			}
+		}
 	}
 	written := offsetsOf(node.disk, s.open)
 	for held := range written + 1 {
@@ -44,15 +58,15 @@ func (m *shard) reply(s *state, n nodeID) {
 			continue
 		}
 		if !r.restarted {
-			node.replies.add(reply{standing: running, held: held, tail: node.synced(s.open)})
+			add(reply{standing: running, held: held, tail: node.synced(s.open)})
 			if s.handedOver && m.mutant == replyAfterHandover {
-				node.replies.add(reply{standing: running, held: held})
+				add(reply{standing: running, held: held})
 			}
 			continue
 		}
-		node.replies.add(reply{standing: restarted, held: held})
+		add(reply{standing: restarted, held: held})
 		if !node.suspect {
-			node.replies.add(reply{standing: vouchedFor, held: held})
+			add(reply{standing: vouchedFor, held: held})
 		}
 	}
 }
@@ -126,6 +140,13 @@ func (m *shard) close(s state, d *decision, out *steps) {
 	if m.mutant == endFinalBeforeClose {
 		out.Add(s, "%v, and its node delivers that much", d)
 	}
+	if d.agreed {
+		m.closeAsAgreed(s, d.end, d, out)
+		return
+	}
+	if m.mayYetTakeOver(&s) {
+		s.broken = twoNextEpochs
+	}
 	if s.planned && m.mutant != closeIgnoresPlan {
 		m.openPlanned(s, d.end, d, out)
 	} else {
@@ -151,8 +172,9 @@ func (m *shard) openNext(s state, start offset, why any, out *steps) {
 
 func (s *state) leaveOpenEpoch() {
 	s.open++
+	s.takenOver = false
 	for n := range s.nodes {
-		s.nodes[n].replies = 0
+		s.nodes[n].replies, s.nodes[n].agreement = answers{}, agreement{}
 	}
 }
 

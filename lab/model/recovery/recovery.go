@@ -5,6 +5,7 @@
 //	replicate.go  append, sync, acknowledge, commit
 //	recover.go    seal, reply, copy, close
 //	handover.go   plan the next epoch, and begin it before the map has the close
+//	takeover.go   have the followers agree on an end, and do the same
 //	reply.go      the answers to a seal
 //	decide.go     the ends that they allow
 //	index.go      checkpoints, and the map's forgetting of old epochs
@@ -46,6 +47,8 @@ type config struct {
 	forgets bool
 	// handovers lets the map plan epochs, and writers begin them.
 	handovers bool
+	// takeovers lets the two followers of an epoch end it between themselves.
+	takeovers bool
 	mutant    mutant
 }
 
@@ -83,6 +86,7 @@ func (m *shard) next(s state, out *steps) {
 		m.repair(s, n, out)
 		m.checkpoint(s, n, out)
 	}
+	m.agree(s, out)
 	m.recover(s, out)
 	m.plan(s, out)
 	m.recordHandover(s, out)
@@ -94,6 +98,7 @@ func (m *shard) next(s state, out *steps) {
 func (m *shard) settle(s state) state {
 	for n := range nodeID(m.nodes) {
 		m.acknowledge(&s, n)
+		m.confirm(&s, n)
 		m.reply(&s, n)
 	}
 	for e := epoch(1); e <= min(s.latest(), m.epochs); e++ {

@@ -57,6 +57,9 @@ func (set offsets) ranges() (ranges record.Ranges) {
 	return ranges
 }
 
+// answers has the replies without an acceptance, and those with one.
+type answers [2]replies
+
 // replies is a set, with a bit for each reply that there can be.
 type replies uint64
 

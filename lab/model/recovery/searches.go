@@ -14,11 +14,18 @@ var (
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 1},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true},
+		{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true},
 	}
 	wideBounds = []config{
 		mutantBounds,
 		indexBounds,
 		handoverBounds,
+		takeoverBounds,
+		{nodes: 3, epochs: 1, appends: 2, badDisks: 1, takeovers: true},
+		{nodes: 3, epochs: 2, appends: 2, badDisks: 0, takeovers: true, handovers: true},
+		{nodes: 3, epochs: 2, appends: 1, badDisks: 2, takeovers: true},
+		{nodes: 3, epochs: 2, appends: 2, badDisks: 1, takeovers: true},
+		{nodes: 4, epochs: 2, appends: 1, badDisks: 1, takeovers: true},
 		{nodes: 3, epochs: 3, appends: 1, badDisks: 2, handovers: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 0, handovers: true},
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 2, handovers: true},
@@ -40,6 +47,8 @@ var (
 	indexBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2, forgets: true}
 	// handoverBounds are the same for those from handoverBeforeCommit on.
 	handoverBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 1, handovers: true}
+	// takeoverBounds are the same for those from handoverWithoutWaiver on.
+	takeoverBounds = config{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true, takeovers: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.
@@ -54,6 +63,9 @@ func Searches() (searches []model.Search) {
 	for c.mutant = none + 1; int(c.mutant) < len(mutantNames); c.mutant++ {
 		c.handovers = c.mutant >= handoverBeforeCommit
 		c.forgets = c.mutant >= indexUncommitted && !c.handovers
+		if c.mutant >= handoverWithoutWaiver {
+			c.appends, c.badDisks, c.takeovers = takeoverBounds.appends, takeoverBounds.badDisks, true
+		}
 		searches = append(searches, model.Search{Name: c.name(), Unsafe: true, Quick: true, Explore: c.explore})
 	}
 	return searches
@@ -69,6 +81,9 @@ func (c config) name() string {
 	}
 	if c.handovers {
 		name += "-handovers"
+	}
+	if c.takeovers {
+		name += "-takeovers"
 	}
 	return name
 }

@@ -35,6 +35,8 @@ type state struct {
 	// planned is set once the map has named the replicas of the epoch after the open one. handedOver
 	// is set once that epoch has begun, until the map has the close.
 	planned, handedOver bool
+	// takenOver is set with handedOver if it was the followers that began that epoch.
+	takenOver bool
 	// forgotten is where the map's segments begin. Only an index gives an epoch to an offset below it.
 	forgotten offset
 
@@ -58,7 +60,8 @@ type state struct {
 // included. So nodes can be renamed by reordering them.
 type node struct {
 	// replies has every answer that the node has given to a seal of the open epoch.
-	replies replies
+	replies   answers
+	agreement agreement
 	// disk has the synced records, and queued those that a restart would lose.
 	disk, queued records
 	// index has the positions that the node's checkpoint gives to its offsets.
@@ -160,7 +163,8 @@ func canonical(s state) state {
 				return cmp.Compare(a.replicas[e].rank(), b.replicas[e].rank())
 			}
 		}
-		return cmp.Or(cmp.Compare(a.disk, b.disk), cmp.Compare(a.queued, b.queued), cmp.Compare(a.replies, b.replies),
+		return cmp.Or(cmp.Compare(a.disk, b.disk), cmp.Compare(a.queued, b.queued), slices.Compare(a.replies[:], b.replies[:]),
+			cmp.Compare(a.agreement.rank(), b.agreement.rank()),
 			cmp.Compare(a.index, b.index), cmp.Compare(bit(a.bad), bit(b.bad)), cmp.Compare(bit(a.removed), bit(b.removed)))
 	})
 	return s
