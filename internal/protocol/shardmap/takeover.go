@@ -45,8 +45,9 @@ func (s Segment) Fellow(node NodeID) Replica {
 func (m *Map) HandoverOf(t Takeover) Handover {
 	open := m.Shards[t.Shard].Open()
 	writer, _ := open.On(t.Writer)
+	skipped := m.skipAfter(open)
 	return Handover{t.Shard, Segment{
-		Epoch: open.Epoch + 1, Start: t.End, Replicas: []Replica{writer, open.Fellow(t.Writer), open.Writer()},
+		Epoch: open.Epoch + 1, Start: t.End + skipped, Skipped: skipped, Replicas: []Replica{writer, open.Fellow(t.Writer), open.Writer()},
 		WriterAddr: m.Addr(t.Writer), Reason: WriterUnreachable, FollowersMayEnd: true,
 	}}
 }
