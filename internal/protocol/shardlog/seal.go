@@ -23,7 +23,7 @@ func (s *Shard) sendSeals() {
 		lane = peer.Replication
 	}
 	for _, replica := range s.segment.Replicas {
-		if s.log.detector.View().Reachable(replica.Node) {
+		if s.log.detector.View().Reachable(replica.Node) && !s.sealsItselfLater(replica) {
 			e := s.log.ToNode(replica.Node, lane)
 			e.Seals = append(e.Seals, s.at())
 			s.shareTail(e, replica.Node)
@@ -169,6 +169,7 @@ func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	if !named || r == nil || m.At != s.at() {
 		return
 	}
+	wasPutOff := s.sealsItselfLater(s.log.Self())
 	switch earlier := replyOf(r.answers, from.Node); {
 	case earlier == nil:
 		r.answers = append(r.answers, Reply{from.Replica(), m})
@@ -181,7 +182,7 @@ func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 		if len(m.Held.Gaps(r.tail)) == 0 {
 			s.addHolder(from.Node)
 		}
-	} else if !s.stalled() {
+	} else if !s.stalled() || wasPutOff {
 		s.press(s.log.Now())
 	}
 }

@@ -98,6 +98,7 @@ func (s *Shard) onAgreement(from peer.Sender, m peer.Agreement) {
 			s.giveUpAgreement()
 		}
 	case m.Declined:
+		a.withdrawn = true
 		s.giveUpAgreement()
 	default:
 		s.hearFellow(m)
@@ -175,13 +176,20 @@ func (l *Log) agreedHandovers() (handovers []shardmap.Handover) {
 	return handovers
 }
 
-// giveUpAgreements begins a recovery where an agreement is late. If only a disk was slow, the agreement may still be first.
+// giveUpAgreements begins a recovery where an agreement is late. The agreement may still be first.
 func (l *Log) giveUpAgreements(now time.Duration) {
 	for _, s := range l.agreeing {
 		if now-s.agreement.began >= timing.RecoveryRetry {
 			s.giveUpAgreement()
 		}
 	}
+}
+
+// sealsItselfLater reports whether a replica is this node, and its recovery should first hear another. Its
+// own answer would rule the agreement out, though the other follower's may only be late.
+func (s *Shard) sealsItselfLater(r shardmap.Replica) bool {
+	a := &s.agreement
+	return r == s.log.Self() && s.isAgreeing() && !a.heard && !a.withdrawn && len(s.recovery.answers) == 0
 }
 
 func (s *Shard) giveUpAgreement() {

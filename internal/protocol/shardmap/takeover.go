@@ -1,6 +1,7 @@
 package shardmap
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/harborline/tideline/api"
@@ -25,6 +26,10 @@ type Takeover struct {
 	Epoch  record.Epoch   `cbor:"2,keyasint"`
 	End    record.Offset  `cbor:"3,keyasint"`
 	Writer NodeID         `cbor:"4,keyasint"`
+}
+
+func (t Takeover) String() string {
+	return fmt.Sprintf("epoch %d of shard %d ends at %d, and node %x writes the next", t.Epoch, t.Shard, t.End, t.Writer)
 }
 
 // letsFollowersEnd reports whether a new epoch with these replicas may end by an agreed takeover.

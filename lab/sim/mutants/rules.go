@@ -103,11 +103,11 @@ var All = append([]Mutant{
 		{"protocol/shardmap/invariants.go", "s.Start() > s.Saved", "false"},
 	}},
 	{"6d", "a writer hands over before its last record is committed", []Edit{
-		{"protocol/shardlog/handover.go", "case s.commit == s.window.end():", "case true:"},
+		{"protocol/shardlog/handover.go", "case s.commit == s.window.end() &&", "case"},
 	}},
 	{"6e", "a close names other replicas than the plan", []Edit{
 		{"protocol/shardmap/command.go", "s.Planned != nil && !s.IsAbandoned()", "s == nil"},
-		{"protocol/shardlog/policy.go", "planned != nil && !s.Info().IsAbandoned()", "planned != nil && false"},
+		{"protocol/shardlog/policy.go", "case info.Planned != nil:", "case false:"},
 	}},
 	{"6f", "a checkpoint is saved in an epoch that the epoch store lacks", []Edit{
 		{"protocol/shardlog/checkpoint.go", " || s.isAhead()", ""},
@@ -117,6 +117,27 @@ var All = append([]Mutant{
 	}},
 	{"6h", "a replica answers the seal of an epoch that a handover has ended", []Edit{
 		{"protocol/shardlog/seal.go", "s.answersWithHandover(from, at)", "false"},
+	}},
+	{"6i", "a writer hands over though its followers may still agree on a takeover", []Edit{
+		{"protocol/shardlog/handover.go", " && !s.needsWaiver():", ":"},
+	}},
+	{"6j", "a writer ends its epoch without hearing a follower", []Edit{
+		{"protocol/shardlog/end.go", "fromWriter && (agreed != nil || !segment.FollowersMayEnd)", "fromWriter"},
+	}},
+	{"6k", "a recovery ignores a follower's acceptance of a takeover", []Edit{
+		{"protocol/shardlog/end.go", "reply.Accepted != nil &&", "false &&"},
+	}},
+	{"6l", "a follower accepts a takeover after it has answered a seal", []Edit{
+		{"protocol/shardlog/takeover.go", "a.accepted || a.withdrawn ||", "a.accepted ||"},
+	}},
+	{"6m", "a takeover ends at the new writer's own tail", []Edit{
+		{"protocol/shardlog/takeover.go", "End: s.agreement.end()", "End: s.agreement.tail"},
+	}},
+	{"6n", "a takeover begins on the new writer's acceptance alone", []Edit{
+		{"protocol/shardlog/takeover.go", " || !s.agreement.fellow.Saved", ""},
+	}},
+	{"6o", "a restart forgets the acceptance of a takeover", []Edit{
+		{"protocol/epochstore/raftlog.go", " || !l.accepted.load(item.Context)", ""},
 	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
 		memberUnderAnyBoot,

@@ -16,11 +16,14 @@ import (
 	"github.com/harborline/tideline/lab/sim/memdisk"
 )
 
-var handoverSeeds = flag.Uint64("handover.seeds", 4, "how many seeds TestFaultsThatStrikeInsideAHandover plays")
+var handoverSeeds = flag.Uint64("handover.seeds", 4, "how many seeds the stories play that aim faults at a handover or a takeover")
 
 // A handover lasts a few milliseconds, so the faults of random scenarios seldom hit one. These are
 // aimed at it, under steady traffic. The simulator's checkers judge every answer and delivery.
-func TestFaultsThatStrikeInsideAHandover(t *testing.T) {
+func TestFaultsThatStrikeInsideAHandover(t *testing.T) { strikeInside(t, (*story).beginHandover) }
+
+// strikeInside aims faults at a change of epoch, of which begin plays the first part.
+func strikeInside(t *testing.T, begin func(*story)) {
 	for i := range *handoverSeeds {
 		t.Run(fmt.Sprint(*seed+i), func(t *testing.T) {
 			t.Parallel()
@@ -32,9 +35,9 @@ func TestFaultsThatStrikeInsideAHandover(t *testing.T) {
 			s := newStory(t, config)
 			s.Weather.Torn = n%5 < 2
 			stop, watches := s.keepEveryPathBusy()
-			s.strikeInsideAHandover(false)
+			s.strike(begin, false)
 			s.Settle()
-			s.strikeInsideAHandover(true)
+			s.strike(begin, true)
 			stop()
 			s.Settle()
 			s.until(func() bool {
@@ -81,20 +84,25 @@ func (s *story) keepEveryPathBusy() (stop func(), watches []*sim.Watch) {
 	return func() { stopped = true }, watches
 }
 
-// strikeInsideAHandover stops a writer, harms some nodes once it has planned or made a handover, and lifts the faults.
-func (s *story) strikeInsideAHandover(withBadDisk bool) {
-	victim := s.Nodes[s.Rand.IntN(len(s.Nodes))]
-	oldDisk := victim.Disk.Clone()
-	lostCloses := s.Drop(func(sim.Message) bool { return false })
-	if s.Chance(0.5) {
-		lostCloses = s.dropCloses()
-	}
+// beginHandover stops a writer, and returns once it has planned or made a handover.
+func (s *story) beginHandover() {
 	handedOver, atThePlan := s.Reached[string(coverage.HandedOver)], s.Chance(0.4)
 	s.Writer(0).Terminate()
 	s.Try(3*time.Second, func() bool {
 		planned := slices.ContainsFunc(s.Map().Shards, func(shard *shardmap.Shard) bool { return shard.Planned != nil })
 		return atThePlan && planned || s.Reached[string(coverage.HandedOver)] > handedOver
 	})
+}
+
+// strike begins a change of epoch, harms some nodes, and lifts the faults.
+func (s *story) strike(begin func(*story), withBadDisk bool) {
+	victim := s.Nodes[s.Rand.IntN(len(s.Nodes))]
+	oldDisk := victim.Disk.Clone()
+	lostCloses := s.Drop(func(sim.Message) bool { return false })
+	if s.Chance(0.5) {
+		lostCloses = s.dropCloses()
+	}
+	begin(s)
 	pauses := []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 30 * time.Millisecond, 400 * time.Millisecond}
 	pause, share := pauses[s.Rand.IntN(len(pauses))], 0.2+s.Rand.Float64()
 	for _, i := range s.Rand.Perm(len(s.Nodes)) {

@@ -2,19 +2,19 @@ package stories
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 // Most voters' disks are lost while handovers are planned, or made and not yet in the Raft log.
-func TestARecoveryInsideAHandoverHidesNoLoss(t *testing.T) {
+func TestARecoveryInsideAHandoverHidesNoLoss(t *testing.T) { recoverInside(t, (*story).beginHandover) }
+
+// recoverInside loses those disks in a change of epoch, of which begin plays the first part.
+func recoverInside(t *testing.T, begin func(*story)) {
 	const shards = 3
 	for i := range *handoverSeeds {
 		t.Run(fmt.Sprint(*seed+i), func(t *testing.T) {
@@ -23,7 +23,7 @@ func TestARecoveryInsideAHandoverHidesNoLoss(t *testing.T) {
 			s := newStory(t, sim.Config{Seed: n, Nodes: 3 + int(n%4), Shards: shards, PackRecords: int(n % 3 * 20)})
 			acknowledged, stop := s.recordAcknowledged(shards)
 			s.Run(time.Second)
-			s.loseVotersInsideAHandover()
+			s.loseVotersInside(begin)
 			s.untilSaid(noQuorum)
 			s.recover()
 			s.Run(3 * time.Second)
@@ -58,15 +58,10 @@ func (s *story) recordAcknowledged(shards int) (acknowledged [][]*api.Entry, sto
 	return acknowledged, func() { stopped = true }
 }
 
-func (s *story) loseVotersInsideAHandover() {
-	lostCloses, leaving, atThePlan := s.dropCloses(), s.Writer(0), s.Chance(0.4)
-	handedOver := s.Reached[string(coverage.HandedOver)]
-	leaving.Terminate()
-	s.Try(3*time.Second, func() bool {
-		planned := slices.ContainsFunc(s.Map().Shards, func(shard *shardmap.Shard) bool { return shard.Planned != nil })
-		return atThePlan && planned || s.Reached[string(coverage.HandedOver)] > handedOver
-	})
-	if !atThePlan {
+func (s *story) loseVotersInside(begin func(*story)) {
+	lostCloses, leaving := s.dropCloses(), s.Writer(0)
+	begin(s)
+	if s.Chance(0.6) {
 		s.Run(s.Between(0, 100*time.Millisecond))
 	}
 	s.WaiveLost()
@@ -74,6 +69,8 @@ func (s *story) loseVotersInsideAHandover() {
 	s.Rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	replaceDisks(voters[1:]...)
 	lostCloses.Discard()
+	s.Heal()
+	leaving.Resume()
 	s.Run(s.Between(0, 2*time.Second))
 	for _, n := range s.Others(voters[1:]...) {
 		if n == leaving || s.Chance(0.3) {
