@@ -115,6 +115,9 @@ func (l *Log) pressRecoveries(now time.Duration) {
 	leader := l.store.Leader()
 	newLeader := leader != l.leader && leader != 0
 	l.leader = leader
+	if newLeader && slices.ContainsFunc(l.shards, func(s *Shard) bool { return s.writer != nil && s.isAhead() }) {
+		l.store.RecordHandovers()
+	}
 	for _, s := range l.recovering {
 		if newLeader || now-s.recovery.pressed >= timing.RecoveryRetry {
 			s.press(now)

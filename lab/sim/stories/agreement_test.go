@@ -18,6 +18,12 @@ import (
 // withoutAgreements is a cluster whose followers replace a silent writer by a recovery, as they do if anything is amiss.
 var withoutAgreements = sim.Config{Tuning: node.Tuning{NoTakeovers: true}}
 
+// withLoneWriters is a cluster from before that upgrade, whose writers end their epochs without a follower.
+var withLoneWriters = sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionCertain}}
+
+// closing matches what either way to a new epoch needs.
+func closing(m sim.Message) bool { return agreements(m) || proposals(m) }
+
 func agreements(m sim.Message) bool { return len(m.Agreements) > 0 }
 func waivers(m sim.Message) bool    { return len(m.Waivers) > 0 }
 

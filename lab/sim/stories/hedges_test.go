@@ -23,7 +23,7 @@ func hedge(r *api.Request) *api.Request {
 
 // stallFailover freezes the writer of shard 0. Its successor takes over only once the rule is released.
 func (s *story) stallFailover() *sim.Rule {
-	held := s.Hold(proposals)
+	held := s.Hold(closing)
 	s.Writer(0).Pause()
 	return held
 }
@@ -105,7 +105,7 @@ func TestAHedgeOfAWriteThatTheOldWriterCommittedIsNoSecondCopy(t *testing.T) {
 func TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	s.save("first")
-	held := s.Hold(proposals)
+	held := s.Hold(closing)
 	s.Writer(0).Kill()
 	s.Run(20 * time.Millisecond) // The client has no link to the writer now, so it can't send there.
 	s.client.Timeout = 50 * time.Millisecond

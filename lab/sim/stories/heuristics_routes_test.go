@@ -77,13 +77,13 @@ func (s *story) failOverInSteps() (byHeir, byOther int) {
 }
 
 func TestANodeThatTakesOverInStepsSpacesItsPushes(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 5, Shards: 80})
+	s := begin(t, sim.Config{Nodes: 5, Shards: 80, Tuning: withoutAgreements.Tuning})
 	byHeir, _ := s.failOverInSteps()
 	atMost(s, "pushes", byHeir, 2)
 }
 
 func TestANodeThatTookNothingOverPushesRoutesOnce(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 5, Shards: 80})
+	s := begin(t, sim.Config{Nodes: 5, Shards: 80, Tuning: withoutAgreements.Tuning})
 	_, byOther := s.failOverInSteps()
 	atMost(s, "pushes", byOther, 1)
 }

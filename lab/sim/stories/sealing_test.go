@@ -13,7 +13,7 @@ import (
 )
 
 func TestAWriteThatOvertakesALateSealIsKept(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutAgreements)
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 	call, late := s.strand("late")
@@ -36,7 +36,7 @@ func TestAWriteThatOvertakesALateSealIsKept(t *testing.T) {
 }
 
 func TestARestartDoesNotUndoASeal(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutAgreements)
 	writer, a, b := s.cast()
 	call, late := s.strand("too late")
 
@@ -65,7 +65,7 @@ func TestARestartDoesNotUndoASeal(t *testing.T) {
 }
 
 func TestASealWaitsForTheWritesQueuedBeforeIt(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutAgreements)
 	writer, a, _ := s.cast()
 	epoch := s.Epoch(0)
 	s.loseSharedTails()
@@ -94,7 +94,7 @@ func TestASealWaitsForTheWritesQueuedBeforeIt(t *testing.T) {
 func TestOfTwoRivalRecoveriesOnlyOneEndCounts(t *testing.T) {
 	for winner, want := range map[string][]string{"the longer tail": {"contested"}, "the shorter tail": nil} {
 		t.Run(winner, func(t *testing.T) {
-			s := beginApart(t, sim.Config{})
+			s := beginApart(t, withLoneWriters)
 			writer, a, b := s.cast()
 			epoch := s.Epoch(0)
 			s.strand("contested")
@@ -241,7 +241,7 @@ func TestAWriterDeposedBeforeItsAnswerAgreesWithItsSuccessor(t *testing.T) {
 }
 
 func TestAHalfFinishedTakeoverTakesNoWrite(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutAgreements)
 	writer, a, b := s.cast()
 	writer.Crash()
 	s.Drop(proposals).Wait()
@@ -345,7 +345,7 @@ func (s *story) loseSharedTails() {
 func TestATailGoesWithTheSealOrItsAnswer(t *testing.T) {
 	for name, follower := range map[string]int{"the first follower is ahead": 1, "the second follower is ahead": 2} {
 		t.Run(name, func(t *testing.T) {
-			s := beginApart(t, sim.Config{})
+			s := beginApart(t, withoutAgreements)
 			replicas, epoch := s.Replicas(0), s.Epoch(0)
 			_, held := s.strand("shared")
 			s.deliver(held.Caught, to(replicas[follower]))
