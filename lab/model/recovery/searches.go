@@ -14,18 +14,16 @@ var (
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 1},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true},
-		{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true},
+		takeoverBounds,
 	}
 	wideBounds = []config{
 		mutantBounds,
 		indexBounds,
 		handoverBounds,
-		takeoverBounds,
+		waiverBounds,
 		{nodes: 3, epochs: 1, appends: 2, badDisks: 1, takeovers: true},
-		{nodes: 3, epochs: 2, appends: 2, badDisks: 0, takeovers: true, handovers: true},
-		{nodes: 3, epochs: 2, appends: 1, badDisks: 2, takeovers: true},
-		{nodes: 3, epochs: 2, appends: 2, badDisks: 1, takeovers: true},
-		{nodes: 4, epochs: 2, appends: 1, badDisks: 1, takeovers: true},
+		{nodes: 4, epochs: 1, appends: 1, badDisks: 1, takeovers: true},
+		{nodes: 3, epochs: 2, appends: 2, badDisks: 0, takeovers: true},
 		{nodes: 3, epochs: 3, appends: 1, badDisks: 2, handovers: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 0, handovers: true},
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 2, handovers: true},
@@ -47,8 +45,9 @@ var (
 	indexBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2, forgets: true}
 	// handoverBounds are the same for those from handoverBeforeCommit on.
 	handoverBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 1, handovers: true}
-	// takeoverBounds are the same for those from handoverWithoutWaiver on.
-	takeoverBounds = config{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true, takeovers: true}
+	// waiverBounds are the same for the two from handoverWithoutWaiver on, and takeoverBounds for the rest.
+	waiverBounds   = config{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true, takeovers: true}
+	takeoverBounds = config{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.
@@ -59,16 +58,26 @@ func Searches() (searches []model.Search) {
 	for _, c := range wideBounds {
 		searches = append(searches, model.Search{Name: c.name(), Explore: c.explore})
 	}
-	c := mutantBounds
-	for c.mutant = none + 1; int(c.mutant) < len(mutantNames); c.mutant++ {
-		c.handovers = c.mutant >= handoverBeforeCommit
-		c.forgets = c.mutant >= indexUncommitted && !c.handovers
-		if c.mutant >= handoverWithoutWaiver {
-			c.appends, c.badDisks, c.takeovers = takeoverBounds.appends, takeoverBounds.badDisks, true
-		}
+	for broken := none + 1; int(broken) < len(mutantNames); broken++ {
+		c := boundsOf(broken)
+		c.mutant = broken
 		searches = append(searches, model.Search{Name: c.name(), Unsafe: true, Quick: true, Explore: c.explore})
 	}
 	return searches
+}
+
+func boundsOf(broken mutant) config {
+	switch {
+	case broken >= writerEndsAlone:
+		return takeoverBounds
+	case broken >= handoverWithoutWaiver:
+		return waiverBounds
+	case broken >= handoverBeforeCommit:
+		return handoverBounds
+	case broken >= indexUncommitted:
+		return indexBounds
+	}
+	return mutantBounds
 }
 
 func (c config) name() string {

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -346,4 +347,52 @@ func (s *story) beginTakeover() {
 	faults[s.Rand.IntN(len(faults))]()
 	heard, agreed, steps := s.overhear(agreements), s.takeoversAgreed(), 1+s.Rand.IntN(6)
 	s.Try(3*time.Second, func() bool { return len(*heard) >= steps || s.takeoversAgreed() > agreed })
+}
+
+// hopsToTakeOver kills a writer while every message takes as long as one between busy nodes. It
+// returns how many hops it took until the last of its shards had a new writer, and had committed an event.
+func (s *story) hopsToTakeOver(victim *sim.Node) (entered, committed float64) {
+	const hop = 5 * time.Millisecond
+	s.Drop(func(m sim.Message) bool {
+		s.After(hop, func() { s.Deliver(m) })
+		return true
+	})
+	s.Run(time.Second)
+	orphans, began := s.writtenBy(victim), s.Now()
+	victim.Kill()
+	var calls []*sim.Call
+	for _, shard := range orphans {
+		request := hedge(write(s.Rand.Uint64()|1, s.client.Unique()))
+		request.Shard, request.Write.Name = uint32(shard), s.NameIn(shard)
+		calls = append(calls, s.Dial(s.NodeOf(s.Map().Successor(shard))).Send(request))
+	}
+	s.until(func() bool {
+		return !slices.ContainsFunc(orphans, func(shard record.ShardID) bool { return !s.servesWithout(victim, shard) })
+	})
+	entered = float64(s.Now()-began) / float64(hop)
+	for _, call := range calls {
+		s.expectCode(call, api.Code_OK)
+	}
+	return entered, float64(s.Now()-began) / float64(hop)
+}
+
+// servesWithout reports whether another node than a dead one takes itself for a shard's writer, and has caught up.
+func (s *story) servesWithout(dead *sim.Node, shard record.ShardID) bool {
+	return slices.ContainsFunc(s.Others(dead), func(n *sim.Node) bool {
+		open := n.Map().Shards[shard].Open()
+		return open.Writer().Node == n.ID() && n.Applied(shard) >= open.Start
+	})
+}
+
+func TestATakeoverTakesThreeHops(t *testing.T) {
+	for name, victim := range map[string]func(*story) *sim.Node{"a bystander": (*story).bystander, "the leader": (*story).Leader} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5, Shards: 40})
+			entered, committed := s.hopsToTakeOver(victim(s))
+			control := newStory(t, sim.Config{Nodes: 5, Shards: 40, Seed: *seed, Tuning: withoutAgreements.Tuning})
+			slowEntered, slowCommitted := control.hopsToTakeOver(victim(control))
+			t.Logf("hops to the epoch, and to its first commit: %.1f and %.1f, or by a recovery %.1f and %.1f", entered, committed, slowEntered, slowCommitted)
+			s.expect(entered < 4 && committed < 6.5, "it took %.1f hops to the epoch, and %.1f to its first commit", entered, committed)
+		})
+	}
 }
