@@ -30,6 +30,7 @@ var (
 	TakeoverAgreed   = branch("takeover_agreed")
 	AgreementGivenUp = branch("agreement_given_up")
 	ClosedAsAgreed   = branch("recovery_found_an_acceptance")
+	WriterWitnessed  = branch("writer_first_at_witness")
 	WriterAlone      = branch("recovered_from_writer_alone")
 	HeardEveryone    = branch("recovered_from_restarted_replicas")
 	LostReplica      = branch("recovered_without_lost_disk")

@@ -24,10 +24,13 @@ type ShardMessages struct {
 	Handovers []shardmap.Handover `cbor:"10,keyasint,omitempty"`
 	// Tails are a follower's uncommitted records, which go with its seals and its answers to them.
 	Tails []record.Run `cbor:"11,keyasint,omitempty"`
-	// Agreements pass between two followers. Waivers go from a writer that plans a handover to its
-	// followers, and come back from those that will agree to no takeover. Both need api.ClusterVersion4.
-	Agreements []Agreement `cbor:"20,keyasint,omitempty"`
-	Waivers    []At        `cbor:"21,keyasint,omitempty"`
+
+	// A takeover by agreement, which needs api.ClusterVersion4. Grants go from a writer to its followers, and come back as
+	// confirmations. Agreements pass between the followers. Claims go to the witness, and its Verdicts repeat the first that it got.
+	Grants     []Grant     `cbor:"20,keyasint,omitempty"`
+	Agreements []Agreement `cbor:"21,keyasint,omitempty"`
+	Claims     []Claim     `cbor:"22,keyasint,omitempty"`
+	Verdicts   []Claim     `cbor:"23,keyasint,omitempty"`
 }
 
 // At names an epoch of a shard.
@@ -99,6 +102,24 @@ type Sealed struct {
 	Checkpointed []record.Stretch `cbor:"212,keyasint,omitempty"`
 	// Accepted is the takeover that the sender has accepted, if any. It will accept no other.
 	Accepted *shardmap.Takeover `cbor:"240,keyasint,omitempty"`
+	// Granted is from the writer, and means that its followers may have taken over, or may yet.
+	Granted bool `cbor:"241,keyasint,omitempty"`
+}
+
+// A Grant lets an epoch's followers take over, in the place of any with a lower number.
+type Grant struct {
+	At     At     `cbor:"1,keyasint"`
+	Number uint64 `cbor:"2,keyasint"`
+	// Witness is zero if no node outside the epoch is well.
+	Witness shardmap.Replica `cbor:"3,keyasint,omitzero"`
+	// Revoked means that it lets them do nothing, and is the last.
+	Revoked bool `cbor:"4,keyasint,omitempty"`
+}
+
+// A Claim is for the right to end an epoch: by its followers, or by a recovery that hears only its writer.
+type Claim struct {
+	At       At   `cbor:"1,keyasint"`
+	ByWriter bool `cbor:"2,keyasint,omitempty"`
 }
 
 // An Agreement says how far a follower has come in a takeover. See shardmap/takeover.go.
@@ -106,6 +127,8 @@ type Agreement struct {
 	At At `cbor:"1,keyasint"`
 	// Writer is the follower that has asked, and will write the next epoch.
 	Writer shardmap.NodeID `cbor:"2,keyasint"`
+	// Grant is the number of the one that it has asked by.
+	Grant uint64 `cbor:"6,keyasint,omitempty"`
 	// Tail is the sender's when it sealed the epoch.
 	Tail record.Offset `cbor:"3,keyasint,omitempty"`
 	// Saved means that the sender has synced its acceptance, and all the records up to the end.

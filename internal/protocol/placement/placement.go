@@ -12,6 +12,7 @@
 //
 //	review.go     when an epoch should end, and which node ends it
 //	replicas.go   who is in the next one
+//	witness.go    who arbitrates between a writer and the followers that would take over
 //	backoff.go    how long a shard waits before it moves back
 //	balance.go    which of a shard's homes should write it, by measured load
 package placement

@@ -73,7 +73,7 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 	}
 
 	var certain, lost, spoiled, awaited int
-	var fromWriter bool
+	var fromWriter, granted bool
 	for _, replica := range segment.Replicas {
 		reply := replyOf(replies, replica.Node)
 		switch {
@@ -84,6 +84,7 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 		case reply.From == replica:
 			certain++
 			fromWriter = fromWriter || replica == segment.Writer()
+			granted = granted || reply.Granted
 		case reply.Trusted && !damaged:
 			certain++
 		case reply.LostRecords:
@@ -93,11 +94,12 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 	switch {
 	case certain >= len(segment.Replicas)-1:
 		return tail, AllButOne
-	case fromWriter && (agreed != nil || !segment.FollowersMayEnd):
+	case fromWriter && (!granted || agreed != nil || awaited == 0):
+		// An acceptance that mattered is on both followers' disks, of which one at most is bad.
 		return tail, TheWriter
 	case awaited > 0:
 		return tail, Incomplete
-	case fromWriter, lost+spoiled < 2 && (lost == 0 || !damaged):
+	case lost+spoiled < 2 && (lost == 0 || !damaged):
 		// Any gap is on the only bad disk. The good ones lack its records, so none was committed.
 		return tail, EveryDisk
 	case damaged:

@@ -21,8 +21,6 @@ type handover struct {
 	proposed bool
 	// drainingSince is when it found a plan in the map and stopped numbering records, or 0.
 	drainingSince time.Duration
-	// waived is set once a follower has promised to agree to no takeover, which would begin another epoch than the plan's.
-	waived bool
 }
 
 // handovers is the log's work on all of them.
@@ -48,7 +46,7 @@ func (s *Shard) proposePlan(change placement.Change) bool {
 	}
 	s.countReplicas(replicas)
 	s.handover.proposed = true
-	s.askForWaiver()
+	s.revokeGrant()
 	l.plans = append(l.plans, shardmap.Plan{Shard: s.ID, Epoch: s.segment.Epoch, Replicas: replicas, Reason: change.Reason})
 	return true
 }
@@ -59,42 +57,11 @@ func (s *Shard) followPlan() {
 	if s.Info().Planned != nil && s.writer != nil && !s.isDraining() {
 		s.handover.drainingSince = s.log.Now()
 		s.log.draining = append(s.log.draining, s)
+		s.revokeGrant()
 	}
 	// An operator has given up the epoch before. Its close will skip this one, so what this one took would be lost.
 	if s.isAhead() && s.log.Map.Recorded().Shards[s.ID].IsAbandoned() {
 		s.seal(s.segment.Epoch)
-	}
-}
-
-func (s *Shard) needsWaiver() bool { return s.segment.FollowersMayEnd && !s.handover.waived }
-
-// askForWaiver runs beside the plan's way through the epoch store, so as a rule no append waits for the answer.
-func (s *Shard) askForWaiver() {
-	if !s.needsWaiver() {
-		return
-	}
-	for _, f := range s.segment.Replicas[1:] {
-		e := s.log.ToNode(f.Node, peer.Control)
-		e.Waivers = append(e.Waivers, s.at())
-	}
-}
-
-func (l *Log) repeatWaivers() {
-	for _, s := range l.draining {
-		if s.isDraining() {
-			s.askForWaiver()
-		}
-	}
-}
-
-// onWaiver takes the writer's request at a follower, and the answer at the writer. A sealed follower may have agreed already.
-func (s *Shard) onWaiver(from peer.Sender, at peer.At) {
-	if s.follower(from, at) != nil {
-		s.handover.waived = true
-	} else if s.open() && at == s.at() && from.Replica() == s.segment.Writer() {
-		s.agreement.withdrawn = true
-		e := s.log.To(from.Addr, peer.Control)
-		e.Waivers = append(e.Waivers, at)
 	}
 }
 
@@ -114,7 +81,7 @@ func (l *Log) flushHandovers() {
 	l.draining = slices.DeleteFunc(l.draining, func(s *Shard) bool {
 		switch {
 		case !s.isDraining() || s.recovery != nil:
-		case s.commit == s.window.end() && !s.needsWaiver():
+		case s.commit == s.window.end() && !s.writer.grants.inForce:
 			l.Count(coverage.HandedOver)
 			drained = append(drained, shardmap.Handover{Shard: s.ID, Next: s.Info().PlannedFrom(s.window.end())})
 		case !s.open() || l.Now()-s.handover.drainingSince > timing.LongestDrain:

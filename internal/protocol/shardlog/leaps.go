@@ -25,7 +25,8 @@ func (s *Shard) hasSealedWriter() bool {
 // mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
 func mayEndTooEarly(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) bool {
 	// Followers that are both lost may have gone on without the writer.
-	if segment.FollowersMayEnd && !isMember(segment.Replicas[1].Node) && !isMember(segment.Replicas[2].Node) {
+	granted := slices.ContainsFunc(replies, func(r Reply) bool { return r.Granted })
+	if granted && !isMember(segment.Replicas[1].Node) && !isMember(segment.Replicas[2].Node) {
 		return true
 	}
 	if !slices.ContainsFunc(replies, func(r Reply) bool { return r.DoubtedAt != 0 }) {

@@ -10,7 +10,7 @@
 //	state.go      apply it to the shard's App, and have the write answered
 //
 // An epoch ends when policy.go finds a reason. A writer that can commit hands over (handover.go),
-// and the followers of a silent one agree on a takeover (takeover.go).
+// and the followers of a silent one agree on a takeover (takeover.go), if it has let them (grant.go).
 // Otherwise recover.go drives four steps, and two more follow on every node that the new map reaches:
 //
 //	seal.go       stop the replicas and learn their tails
@@ -217,14 +217,20 @@ func (l *Log) Receive(e *peer.Envelope) {
 		l.with(m.Shard, func(s *Shard) { s.onDeposed(m) })
 	}
 	l.onHandovers(e.Handovers)
+	for _, m := range e.Grants {
+		l.with(m.At.Shard, func(s *Shard) { s.onGrant(e.From, m) })
+	}
 	for _, run := range e.Tails {
 		l.with(run.Shard, func(s *Shard) { s.onTail(e.From, run) })
 	}
 	for _, m := range e.Agreements {
 		l.with(m.At.Shard, func(s *Shard) { s.onAgreement(e.From, m) })
 	}
-	for _, m := range e.Waivers {
-		l.with(m.Shard, func(s *Shard) { s.onWaiver(e.From, m) })
+	for _, m := range e.Claims {
+		l.with(m.At.Shard, func(s *Shard) { s.onClaim(e.From, m) })
+	}
+	for _, m := range e.Verdicts {
+		l.with(m.At.Shard, func(s *Shard) { s.onVerdict(e.From, m) })
 	}
 	for _, m := range e.Seals {
 		l.with(m.Shard, func(s *Shard) { s.onSeal(e.From, m) })
@@ -262,7 +268,6 @@ func (l *Log) Tick() {
 		l.review(now, sweep)
 	}
 	l.giveUpAgreements(now)
-	l.repeatWaivers()
 	l.pressRecoveries(now)
 	l.History.ExpireFetches(now)
 	l.checkpointSender.tick()

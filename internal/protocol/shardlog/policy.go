@@ -45,6 +45,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
 	for _, s := range l.shards {
+		s.reviewGrant(sweep)
 		if s.recovery != nil || s.isDraining() || s.isAgreeing() {
 			continue
 		}

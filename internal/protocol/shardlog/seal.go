@@ -44,6 +44,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 	s.seal(at.Epoch)
 	if current {
 		s.agreement.withdrawn = true // The answer may say that it has accepted nothing.
+		s.claimForWriter()
 	}
 	if !current && at.Epoch == s.Info().RebuiltIn && s.foundEpoch == 0 {
 		s.findEpoch(func() { s.onSeal(from, at) })
@@ -72,6 +73,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		}
 		if s.isReplica && at == s.at() {
 			sealed.Tail, sealed.Commit = s.tail, max(sealed.Commit, s.commit)
+			sealed.Granted = s.writer != nil && s.writer.grants.mayBeUsed()
 		}
 		e := s.log.To(from.Addr, peer.Control)
 		e.Sealed = append(e.Sealed, sealed)

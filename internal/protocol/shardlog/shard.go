@@ -52,8 +52,11 @@ type Shard struct {
 
 	recovery *recovery
 	handover handover
-	// agreement is a follower's part in a takeover.
+	// agreement is a follower's part in a takeover, and granted is the latest grant that it has been sent.
 	agreement agreement
+	granted   peer.Grant
+	// verdict is the first claim that this node got as a witness, for the latest epoch that it got any for.
+	verdict peer.Claim
 	// sharedTailOf is the last epoch whose tail this node has sent to the other follower.
 	sharedTailOf record.Epoch
 	// enteredAt is when this node took up the open epoch.
@@ -149,6 +152,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	}
 	s.failWaiters(s.log.Now())
 	s.app.Changed()
+	s.reviewGrant(false)
 	s.catchUp()
 	early := s.early
 	s.early = nil

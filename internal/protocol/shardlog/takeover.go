@@ -23,6 +23,9 @@ type agreement struct {
 	writer shardmap.NodeID
 	began  time.Duration
 	tail   record.Offset
+	// grant is the one that this node has asked by, and witnessed is set once that needs no further word from its witness.
+	grant     peer.Grant
+	witnessed bool
 	// withdrawn is set once this node has promised to accept nothing that it has not accepted yet.
 	withdrawn bool
 	// fellow is what the other follower has said, if heard is set.
@@ -44,7 +47,7 @@ func (s *Shard) isAgreeing() bool { return s.agreement.writer == s.log.ID() }
 // The epoch store must have the epoch, since a map is ahead by one at most.
 func (s *Shard) mayAgree() bool {
 	isFree := s.open() && s.writer == nil && !s.agreement.withdrawn && s.recovery == nil
-	return isFree && s.segment.FollowersMayEnd && s.Info().TakesPlan() && !s.isAhead() && s.log.store.MayAccept() && !s.log.NoTakeovers
+	return isFree && s.hasGrant() && s.Info().TakesPlan() && !s.isAhead() && s.log.store.MayAccept()
 }
 
 // proposeTakeover asks the other follower to let this node replace a silent writer, and reports whether it could.
@@ -58,8 +61,14 @@ func (s *Shard) proposeTakeover(change placement.Change) bool {
 	if !slices.Contains(best, s.fellow()) || cluster.Member(s.log.ID()).Relieved || !cluster.Member(s.fellow().Node).Usable {
 		return false
 	}
+	witness := s.granted.Witness
+	if m := cluster.Member(witness.Node); witness.Node != 0 && (!m.Reachable || m.Replica() != witness) {
+		return false
+	}
 	s.stampStep(stamp.Sealing)
 	s.joinAgreement(s.log.ID())
+	s.agreement.grant, s.agreement.witnessed = s.granted, witness.Node == 0
+	s.claim(witness, false)
 	s.shareTail(s.tellFellow(), s.fellow().Node)
 	return true
 }
@@ -78,15 +87,15 @@ func (s *Shard) joinAgreement(writer shardmap.NodeID) {
 // tellFellow says how far this node has come, and returns the envelope.
 func (s *Shard) tellFellow() *peer.Envelope {
 	a, e := &s.agreement, s.log.ToNode(s.fellow().Node, peer.Control)
-	e.Agreements = append(e.Agreements, peer.Agreement{At: s.at(), Writer: a.writer, Tail: a.tail, Saved: a.isSaved()})
+	e.Agreements = append(e.Agreements, peer.Agreement{At: s.at(), Writer: a.writer, Grant: a.grant.Number, Tail: a.tail, Saved: a.isSaved()})
 	return e
 }
 
 func (s *Shard) onAgreement(from peer.Sender, m peer.Agreement) {
 	a := &s.agreement
-	fromFellow := m.At == s.at() && s.isReplica && s.writer == nil && s.segment.FollowersMayEnd && from.Replica() == s.fellow()
+	fromFellow := m.At == s.at() && s.isReplica && s.writer == nil && len(s.segment.Replicas) == shardmap.Copies && from.Replica() == s.fellow()
 	asked := m.Writer == from.Node && !m.Declined
-	if fromFellow && asked && s.mayAgree() {
+	if fromFellow && asked && s.mayAgree() && m.Grant >= s.granted.Number {
 		s.joinAgreement(m.Writer)
 		s.tellFellow()
 	}
@@ -159,13 +168,13 @@ func (s *Shard) takeover() shardmap.Takeover {
 	return shardmap.Takeover{Shard: s.ID, Epoch: s.segment.Epoch, End: s.agreement.end(), Writer: s.agreement.writer}
 }
 
-// agreedHandovers returns the epochs that this node may now begin, since both followers have saved their acceptances.
+// agreedHandovers returns the epochs that this node may now begin, since both followers have saved their acceptances, and the witness is theirs.
 func (l *Log) agreedHandovers() (handovers []shardmap.Handover) {
 	l.agreeing = slices.DeleteFunc(l.agreeing, func(s *Shard) bool {
 		if !s.isAgreeing() {
 			return true
 		}
-		if !s.agreement.isSaved() || !s.agreement.fellow.Saved {
+		if !s.agreement.isSaved() || !s.agreement.fellow.Saved || !s.agreement.witnessed {
 			return false
 		}
 		l.Count(coverage.TakeoverAgreed)

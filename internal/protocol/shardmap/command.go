@@ -272,7 +272,6 @@ func (m *Map) close(c Close) {
 	c.Epoch, c.End = m.skipAll(s, c.Epoch, c.End, exact)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
-		FollowersMayEnd: m.letsFollowersEnd(c.Replicas),
 	}, s.Base())
 }
 

@@ -47,7 +47,6 @@ func (m *Map) plan(p Plan) {
 	}
 	if s := m.Shards[p.Shard]; s.Open().Epoch == p.Epoch && s.TakesPlan() {
 		m.edit(p.Shard).Planned = &Segment{Epoch: p.Epoch + 1, Replicas: p.Replicas, WriterAddr: m.Addr(p.Replicas[0].Node), Reason: p.Reason, Skipped: m.skipAfter(s.Open())}
-		m.Shards[p.Shard].Planned.FollowersMayEnd = m.letsFollowersEnd(p.Replicas)
 	}
 }
 

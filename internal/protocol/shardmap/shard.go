@@ -24,8 +24,6 @@ type Segment struct {
 	Reason     Reason `cbor:"6,keyasint,omitempty"`
 	// Skipped is how many offsets just before Start never had records. It needs api.ClusterVersion4: see skips.go.
 	Skipped record.Offset `cbor:"19,keyasint,omitempty"`
-	// FollowersMayEnd says that the two followers may end the epoch between themselves. See takeover.go.
-	FollowersMayEnd bool `cbor:"20,keyasint,omitempty"`
 }
 
 // PreviousEnd returns where the segment before this one ends.

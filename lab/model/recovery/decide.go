@@ -36,7 +36,6 @@ type inquiry struct {
 	seats            int
 	replies          [shardmap.Copies]answers
 	removed          [shardmap.Copies]bool
-	followersMayEnd  bool
 	// acceptedEnd is the one in any reply that has an acceptance.
 	acceptedEnd offset
 }
@@ -45,7 +44,7 @@ type inquiry struct {
 type answer struct {
 	from seat
 	reply
-	accepted bool
+	marked bool
 }
 
 // A decision is an end that a recovery may choose, unless its evidence is too weak.
@@ -65,7 +64,9 @@ func (d *decision) String() string {
 		if a.from == 0 {
 			who = "the writer"
 		}
-		if a.accepted {
+		if a.marked && a.from == 0 {
+			who += " whose grant may be used"
+		} else if a.marked {
 			who += " that has accepted"
 		}
 		heard = append(heard, fmt.Sprintf("%s (%v)", who, a.reply))
@@ -83,7 +84,6 @@ func (d *decision) repeats(other *decision) bool {
 func (m *shard) decisions(s *state) []*decision {
 	nodes, count := s.seats()
 	q := inquiry{start: s.start[s.open], committed: s.start[s.open], seats: count}
-	_, _, q.followersMayEnd = m.followersMayEnd(s)
 	last := s.open
 	if m.mutant == savedBeforeClose {
 		last = s.latest()
@@ -96,7 +96,7 @@ func (m *shard) decisions(s *state) []*decision {
 		if m.mutant == lostDiskHasNothing && q.removed[i] {
 			q.replies[i][0].add(reply{standing: vouchedFor})
 		}
-		if q.replies[i][1] != 0 {
+		if i > 0 && q.replies[i][1] != 0 {
 			q.acceptedEnd = m.agreedEnd(s)
 		}
 	}
@@ -166,13 +166,13 @@ func (m *shard) chooseEnd(q inquiry, committed offset, answers []answer) decisio
 		}
 		message.Tail, message.Held = record.Offset(a.tail), a.held.ranges()
 		message.Trusted = a.standing == vouchedFor || m.mutant == restartedIsCertain
-		if a.accepted && m.mutant != acceptanceIgnored {
+		message.Granted = a.marked && a.from == 0
+		if a.marked && a.from != 0 && m.mutant != acceptanceIgnored {
 			message.Accepted = &shardmap.Takeover{End: record.Offset(q.acceptedEnd)}
 		}
 		messages = append(messages, message)
 	}
 	segment := shardmap.Segment{Start: record.Offset(q.start), Replicas: replicas}
-	segment.FollowersMayEnd = q.followersMayEnd && m.mutant != writerEndsAlone
 	tail, evidence := shardlog.ChooseEnd(segment, record.Offset(committed), messages, func(i seat) bool { return !q.removed[i] })
 	if m.mutant == oneReplyIsEnough && slices.ContainsFunc(answers, func(a answer) bool { return a.standing == running }) {
 		evidence = shardlog.AllButOne

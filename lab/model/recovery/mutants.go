@@ -52,7 +52,7 @@ const (
 	handoverWithoutWaiver
 	// sealedFollowerWaives is one that promises the writer to take no part in a takeover, though it has joined one.
 	sealedFollowerWaives
-	// writerEndsAlone is a recovery that hears the running writer, and no follower that is certain.
+	// writerEndsAlone is a recovery that hears the running writer, and neither a follower nor the witness.
 	writerEndsAlone
 	acceptanceIgnored
 	acceptsAfterSeal
@@ -62,6 +62,11 @@ const (
 	confirmsUnsavedAcceptance
 	// askerSavesNothing is a new writer that relies on the other follower's disk alone for the acceptance.
 	askerSavesNothing
+	witnessNotAsked
+	witnessChangesSides
+	replacedGrantHeeded
+	// firstWitnessForgotten is a writer that asks only its latest witness, though no follower has confirmed that grant.
+	firstWitnessForgotten
 )
 
 // mutantNames start with the simulator's number for the same mutant, if it has one.
@@ -110,6 +115,10 @@ var mutantNames = [...]string{
 	confirmsUnsyncedTail:      "confirms-unsynced-tail",
 	confirmsUnsavedAcceptance: "6o-confirms-unsaved-acceptance",
 	askerSavesNothing:         "asker-saves-nothing",
+	witnessNotAsked:           "6p-witness-not-asked",
+	witnessChangesSides:       "witness-changes-sides",
+	replacedGrantHeeded:       "6q-replaced-grant-heeded",
+	firstWitnessForgotten:     "first-witness-forgotten",
 }
 
 // resumes reports whether a replica goes on in its epoch after a restart.

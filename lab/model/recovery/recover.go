@@ -45,6 +45,10 @@ func (m *shard) reply(s *state, n nodeID) {
 		return
 	}
 	with, without := node.mayShowAcceptance(r.restarted)
+	if _, _, may := m.followersMayEnd(s); may && r.role == writer && !r.restarted {
+		// A writer may not have heard yet that its grant is void, and its reply is then marked.
+		with, without = true, !m.grantMayBeUsed(s)
+	}
 	add := func(r reply) {
 		for i, may := range [...]bool{without, with} {
 			if may {
@@ -172,7 +176,7 @@ func (m *shard) openNext(s state, start offset, why any, out *steps) {
 
 func (s *state) leaveOpenEpoch() {
 	s.open++
-	s.takenOver = false
+	s.takenOver, s.grant, s.verdicts = false, 0, [2]verdict{}
 	for n := range s.nodes {
 		s.nodes[n].replies, s.nodes[n].agreement = answers{}, agreement{}
 	}

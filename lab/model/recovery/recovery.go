@@ -49,7 +49,9 @@ type config struct {
 	handovers bool
 	// takeovers lets the two followers of an epoch end it between themselves.
 	takeovers bool
-	mutant    mutant
+	// regrants lets the writer replace the witness of a takeover once in each epoch.
+	regrants bool
+	mutant   mutant
 }
 
 // A shard is the model within one config.

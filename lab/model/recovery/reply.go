@@ -57,7 +57,7 @@ func (set offsets) ranges() (ranges record.Ranges) {
 	return ranges
 }
 
-// answers has the replies without an acceptance, and those with one.
+// answers has the plain replies, and the marked ones. Those have a follower's acceptance, or say that the writer's grant may be used.
 type answers [2]replies
 
 // replies is a set, with a bit for each reply that there can be.

@@ -14,13 +14,15 @@ var (
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 1},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true},
-		takeoverBounds,
+		grantBounds,
 	}
 	wideBounds = []config{
 		mutantBounds,
 		indexBounds,
 		handoverBounds,
 		waiverBounds,
+		takeoverBounds,
+		{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true, regrants: true},
 		{nodes: 3, epochs: 1, appends: 2, badDisks: 1, takeovers: true},
 		{nodes: 4, epochs: 1, appends: 1, badDisks: 1, takeovers: true},
 		{nodes: 3, epochs: 2, appends: 2, badDisks: 0, takeovers: true},
@@ -45,9 +47,11 @@ var (
 	indexBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2, forgets: true}
 	// handoverBounds are the same for those from handoverBeforeCommit on.
 	handoverBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 1, handovers: true}
-	// waiverBounds are the same for the two from handoverWithoutWaiver on, and takeoverBounds for the rest.
-	waiverBounds   = config{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true, takeovers: true}
+	// waiverBounds are the same for the two from handoverWithoutWaiver on, and takeoverBounds for those that follow.
+	waiverBounds   = config{nodes: 3, epochs: 2, appends: 1, handovers: true, takeovers: true}
 	takeoverBounds = config{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true}
+	// grantBounds are the same for those from witnessNotAsked on.
+	grantBounds = config{nodes: 3, epochs: 1, appends: 1, takeovers: true, regrants: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.
@@ -68,6 +72,8 @@ func Searches() (searches []model.Search) {
 
 func boundsOf(broken mutant) config {
 	switch {
+	case broken >= witnessNotAsked:
+		return grantBounds
 	case broken >= writerEndsAlone:
 		return takeoverBounds
 	case broken >= handoverWithoutWaiver:
@@ -93,6 +99,9 @@ func (c config) name() string {
 	}
 	if c.takeovers {
 		name += "-takeovers"
+	}
+	if c.regrants {
+		name += "-regrants"
 	}
 	return name
 }

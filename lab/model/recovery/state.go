@@ -37,6 +37,9 @@ type state struct {
 	planned, handedOver bool
 	// takenOver is set with handedOver if it was the followers that began that epoch.
 	takenOver bool
+	// grant is the open epoch's latest, which is 0 or 1, and verdicts has that of each one's witness.
+	grant    uint8
+	verdicts [2]verdict
 	// forgotten is where the map's segments begin. Only an index gives an epoch to an offset below it.
 	forgotten offset
 

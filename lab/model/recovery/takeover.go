@@ -14,8 +14,10 @@ type agreement struct {
 	// once it has sealed the epoch and sent its tail.
 	asked, joined bool
 	tail          offset
-	// withdrawn is set once it has answered a seal, and waived once it has promised the writer not to join.
+	// withdrawn is set once it has answered a seal, and waived once it has confirmed that its grant is revoked.
 	withdrawn, waived bool
+	// grant is the latest that it has confirmed, which is 0 or 1.
+	grant uint8
 	// accepted is set once it has accepted an end, saved once that is synced, and
 	// confirmed once it has said so, or has itself taken it for settled.
 	accepted, saved, confirmed bool
@@ -25,7 +27,66 @@ func (a agreement) rank() (rank int) {
 	for _, b := range [...]bool{a.asked, a.joined, a.withdrawn, a.waived, a.accepted, a.saved, a.confirmed} {
 		rank = rank<<1 | bit(b)
 	}
-	return rank<<2 | int(a.tail)
+	return rank<<3 | int(a.tail)<<1 | int(a.grant)
+}
+
+// A verdict is that of a grant's witness. One that has restarted gives none, which is as if it were never asked.
+type verdict uint8
+
+const (
+	undecided verdict = iota
+	forFollowers
+	forWriter
+)
+
+// arbitrate has the writer name a second witness, and has each witness get its first claim.
+func (m *shard) arbitrate(s state, a, b nodeID, out *steps) {
+	nodes, _ := s.seats()
+	w := *s.nodes[nodes[0]].in(s.open)
+	if m.regrants && s.grant == 0 && m.active(w) {
+		next := s
+		next.grant = 1
+		out.Add(next, "the writer names another witness")
+	}
+	for grant := range s.grant + 1 {
+		if s.verdicts[grant] != undecided && m.mutant != witnessChangesSides {
+			continue
+		}
+		next := s
+		if w.sealed && !w.restarted {
+			next.verdicts[grant] |= forWriter
+			out.Add(m.settle(next), "witness %d sides with the writer", grant)
+		}
+		for _, n := range [...]nodeID{a, b} {
+			if own := s.nodes[n].agreement; own.asked && own.grant == grant {
+				next.verdicts[grant] = s.verdicts[grant] | forFollowers
+				out.Add(next, "witness %d sides with the followers", grant)
+			}
+		}
+	}
+}
+
+// confirmGrant has a follower take the writer's second grant.
+func (m *shard) confirmGrant(s state, n nodeID, out *steps) {
+	node := &s.nodes[n]
+	if node.agreement.grant < s.grant && !node.in(s.open).sealed {
+		node.agreement.grant = s.grant
+		out.Add(m.settle(s), "%v confirms the second grant", n)
+	}
+}
+
+// grantMayBeUsed reports whether the writer must still reckon with a takeover, once it has heard all that was sent to it.
+func (m *shard) grantMayBeUsed(s *state) bool {
+	a, b, may := m.followersMayEnd(s)
+	first, second := s.nodes[a].agreement, s.nodes[b].agreement
+	if !may || first.waived || second.waived || m.mutant == writerEndsAlone {
+		return false
+	}
+	oldest := max(first.grant, second.grant)
+	if m.mutant == firstWitnessForgotten {
+		oldest = s.grant
+	}
+	return s.verdicts[oldest]&forWriter == 0 || s.verdicts[s.grant]&forWriter == 0
 }
 
 // followersMayEnd reports whether the open epoch can be taken over, and if so returns its followers.
@@ -52,11 +113,13 @@ func (m *shard) agree(s state, out *steps) {
 	if !may {
 		return
 	}
+	m.arbitrate(s, a, b, out)
 	for _, pair := range [...][2]nodeID{{a, b}, {b, a}} {
 		n, fellow := pair[0], pair[1]
 		if s.nodes[n].in(s.open).restarted {
 			continue
 		}
+		m.confirmGrant(s, n, out)
 		m.waive(s, n, out)
 		m.join(s, n, fellow, out)
 		m.accept(s, n, fellow, out)
@@ -69,7 +132,7 @@ func (m *shard) waive(s state, n nodeID, out *steps) {
 	node := &s.nodes[n]
 	if m.handovers && !node.agreement.waived && (!node.in(s.open).sealed || m.mutant == sealedFollowerWaives) {
 		node.agreement.waived = true
-		out.Add(s, "%v waives its part in a takeover", n)
+		out.Add(m.settle(s), "%v confirms that the grant is revoked", n)
 	}
 }
 
@@ -77,17 +140,22 @@ func (m *shard) waive(s state, n nodeID, out *steps) {
 func (m *shard) join(s state, n, fellow nodeID, out *steps) {
 	node := &s.nodes[n]
 	r := *node.in(s.open)
-	if r.sealed || node.agreement.waived {
+	asker := s.nodes[fellow].agreement
+	if r.sealed || node.agreement.waived || asker.asked && !m.heedsGrant(node.agreement, asker.grant) {
 		return
 	}
 	node.sealThrough(s.open)
 	node.agreement.joined, node.agreement.tail = true, r.tail
-	if s.nodes[fellow].agreement.asked {
+	if asker.asked {
 		out.Add(m.settle(s), "%v seals epoch %d, and answers with the tail %d", n, s.open, r.tail)
 	} else {
 		node.agreement.asked = true
 		out.Add(m.settle(s), "%v seals epoch %d, and asks to take over with the tail %d", n, s.open, r.tail)
 	}
+}
+
+func (m *shard) heedsGrant(a agreement, grant uint8) bool {
+	return a.grant <= grant || m.mutant == replacedGrantHeeded
 }
 
 // accept has a follower that knows both tails give its disk the records that it lacks, and its acceptance.
@@ -127,6 +195,9 @@ func (m *shard) confirm(s *state, n nodeID) {
 func (m *shard) takeOver(s state, n, fellow nodeID, out *steps) {
 	own, other := s.nodes[n].agreement, s.nodes[fellow].agreement
 	if s.takenOver || !own.asked || !own.confirmed || !other.confirmed && m.mutant != oneAcceptanceIsEnough {
+		return
+	}
+	if s.verdicts[own.grant]&forFollowers == 0 && m.mutant != witnessNotAsked {
 		return
 	}
 	if s.handedOver {
@@ -171,7 +242,22 @@ func (m *shard) mayYetTakeOver(s *state) bool {
 		mayAccept := own.joined && (!own.withdrawn || m.mutant == acceptsAfterSeal) || !r.sealed && !own.waived
 		return own.confirmed && !own.asked || !r.restarted && (own.accepted || mayAccept)
 	}
-	return s.takenOver || may && mayConfirm(a) && mayConfirm(b)
+	// mayAsk reports whether a follower has asked or still could, by a grant that its fellow and its witness may heed.
+	mayAsk := func(n, fellow nodeID) bool {
+		own, other := s.nodes[n].agreement, s.nodes[fellow].agreement
+		newest := s.grant
+		if own.asked {
+			newest = own.grant
+		}
+		for grant := own.grant; grant <= newest && (own.asked || !own.joined && !other.asked); grant++ {
+			witnessMay := s.verdicts[grant] != forWriter || m.mutant == witnessNotAsked || m.mutant == witnessChangesSides
+			if witnessMay && m.heedsGrant(other, grant) {
+				return true
+			}
+		}
+		return false
+	}
+	return s.takenOver || may && mayConfirm(a) && mayConfirm(b) && (mayAsk(a, b) || mayAsk(b, a))
 }
 
 // closeAsAgreed is the close of a recovery that has found an acceptance.

@@ -119,10 +119,10 @@ var All = append([]Mutant{
 		{"protocol/shardlog/seal.go", "s.answersWithHandover(from, at)", "false"},
 	}},
 	{"6i", "a writer hands over though its followers may still agree on a takeover", []Edit{
-		{"protocol/shardlog/handover.go", " && !s.needsWaiver():", ":"},
+		{"protocol/shardlog/handover.go", " && !s.writer.grants.inForce:", ":"},
 	}},
-	{"6j", "a writer ends its epoch without hearing a follower", []Edit{
-		{"protocol/shardlog/end.go", "fromWriter && (agreed != nil || !segment.FollowersMayEnd)", "fromWriter"},
+	{"6j", "a writer ends its epoch without hearing a follower or the witness", []Edit{
+		{"protocol/shardlog/end.go", "granted = granted || reply.Granted", ""},
 	}},
 	{"6k", "a recovery ignores a follower's acceptance of a takeover", []Edit{
 		{"protocol/shardlog/end.go", "reply.Accepted != nil &&", "false &&"},
@@ -138,6 +138,13 @@ var All = append([]Mutant{
 	}},
 	{"6o", "a restart forgets the acceptance of a takeover", []Edit{
 		{"protocol/epochstore/raftlog.go", " || !l.accepted.load(item.Context)", ""},
+	}},
+	{"6p", "followers take over without the witness", []Edit{
+		{"protocol/shardlog/takeover.go", " || !s.agreement.witnessed", ""},
+		{"protocol/shardlog/grant.go", "case m.ByWriter:", "case false:"},
+	}},
+	{"6q", "a follower joins a takeover by a grant that it knows to be replaced", []Edit{
+		{"protocol/shardlog/takeover.go", " && m.Grant >= s.granted.Number", ""},
 	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
 		memberUnderAnyBoot,

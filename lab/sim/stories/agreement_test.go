@@ -19,14 +19,12 @@ import (
 // withoutAgreements is a cluster whose followers replace a silent writer by a recovery, as they do if anything is amiss.
 var withoutAgreements = sim.Config{Tuning: node.Tuning{NoTakeovers: true}}
 
-// withLoneWriters is a cluster from before that upgrade, whose writers end their epochs without a follower.
-var withLoneWriters = sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionCertain}}
-
 // closing matches what either way to a new epoch needs.
 func closing(m sim.Message) bool { return agreements(m) || proposals(m) }
 
 func agreements(m sim.Message) bool { return len(m.Agreements) > 0 }
-func waivers(m sim.Message) bool    { return len(m.Waivers) > 0 }
+func grants(m sim.Message) bool     { return len(m.Grants) > 0 }
+func claims(m sim.Message) bool     { return len(m.Claims) > 0 }
 
 // succession returns the replicas of shard 0, with the follower that would take over second.
 func (s *story) succession() (writer, heir, fellow *sim.Node) {
@@ -55,7 +53,9 @@ func (s *story) takeOverUnrecorded() (writer, heir, fellow *sim.Node) {
 	}))
 	s.Cut(writer, heir)
 	s.Cut(writer, fellow)
+	writer.Pause() // Or it might be first at the witness.
 	s.until(func() bool { return s.takeoversAgreed() > 0 })
+	writer.Resume()
 	s.expectCode(s.offer(heir, "after"), api.Code_OK)
 	s.expect(s.Epoch(0) == epoch, "the takeover was recorded")
 	return writer, heir, fellow
@@ -157,9 +157,9 @@ func TestAFollowerThatCannotAgreeSaysSoAtOnce(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	writer, heir, _ := s.succession()
 	epoch := s.Epoch(0)
-	s.Drop(all(to(heir), waivers))
+	s.Drop(all(to(heir), grants))
 	s.Drop(proposals)
-	asked := s.overhear(all(to(writer), waivers))
+	asked := s.overhear(all(to(writer), grants))
 	writer.Terminate()
 	s.until(func() bool { return len(*asked) > 0 })
 	writer.Kill()
@@ -187,7 +187,7 @@ func TestARecoveryFindsATakeoverThatEveryNodeHasForgotten(t *testing.T) {
 	}
 }
 
-func TestAWriterDoesNotEndItsEpochWithoutAFollower(t *testing.T) {
+func TestAWriterWhoseFollowersHaveTheWitnessWaitsForOne(t *testing.T) {
 	for i, name := range []string{"the heir returns", "the other returns"} {
 		t.Run(name, func(t *testing.T) {
 			s := beginApart(t, sim.Config{})
@@ -205,14 +205,87 @@ func TestAWriterDoesNotEndItsEpochWithoutAFollower(t *testing.T) {
 	}
 }
 
-func TestAWriterWhoseFollowersAreBothLostLeaps(t *testing.T) {
+func TestAWriterThatHasLostItsFollowersAndItsWitnessLeaps(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	s.save("before")
 	_, a, b := s.cast()
+	s.Drop(claims)
 	replaceDisks(a, b)
 	s.save("after")
 	s.expect(len(s.Map().Shards[0].Leaps) == 1, "the shard has the leaps %v", s.Map().Shards[0].Leaps)
 	s.end("before", "after")
+}
+
+func TestFollowersDoNotTakeOverOnceTheWriterHasTheWitness(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.save("before")
+	writer, heir, fellow := s.succession()
+	epoch := s.Epoch(0)
+	late := s.Hold(all(from(heir), claims))
+	s.Drop(all(from(heir, fellow), proposals))
+	s.keepMapsFrom(heir, fellow)
+	s.Cut(writer, heir)
+	s.Cut(writer, fellow)
+	s.untilClosed(epoch)
+	s.expect(s.Writer(0) == writer && len(late.Caught) > 0, "the writer's recovery was not the first, or had no rival")
+	s.expectReached(coverage.WriterWitnessed)
+	late.Release()
+	s.Run(50 * time.Millisecond)
+	s.expect(s.takeoversAgreed() == 0, "the followers went on in an epoch of their own")
+	s.end("before")
+}
+
+// keepMapsFrom leaves nodes with the map that they have.
+func (s *story) keepMapsFrom(nodes ...*sim.Node) {
+	s.Drop(all(to(nodes...), func(m sim.Message) bool {
+		m.Raft, m.RaftStatus, m.Map = nil, nil, nil
+		return false
+	}))
+}
+
+// replaceWitness restarts the witness of shard 0, and returns once a follower has confirmed the next grant.
+func (s *story) replaceWitness() {
+	s.t.Helper()
+	confirmed := s.overhear(all(to(s.Writer(0)), grants))
+	for _, n := range s.Voters() {
+		if len(*confirmed) == 0 {
+			n.Kill()
+			n.Start()
+			s.Settle()
+		}
+	}
+	s.expect(len(*confirmed) > 0, "no voter was the witness")
+}
+
+func TestAWitnessThatRestartsIsReplacedWithoutAnEpoch(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	epoch := s.Epoch(0)
+	s.replaceWitness()
+	s.expect(s.Epoch(0) == epoch, "the epoch has changed")
+	s.Writer(0).Kill()
+	s.save("after")
+	s.expectReached(coverage.TakeoverAgreed)
+}
+
+func TestAFollowerRefusesAGrantThatHasBeenReplaced(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, heir, fellow := s.succession()
+	epoch := s.Epoch(0)
+	s.Drop(all(to(heir), grants))
+	confirmed := s.overhear(all(from(fellow), grants))
+	for _, n := range s.Voters() { // One is the witness, which stays in the heir's reach.
+		if len(*confirmed) == 0 {
+			s.Cut(writer, n)
+			s.Run(time.Second)
+			s.Mend(writer, n)
+			s.Run(time.Second)
+		}
+	}
+	asked := s.overhear(agreements)
+	writer.Kill()
+	s.untilClosed(epoch)
+	s.expect(len(*confirmed) > 0 && len(*asked) > 0, "the grant was not replaced, or the heir never asked")
+	s.expect(s.takeoversAgreed() == 0, "the followers took over with a witness that the writer would no longer ask")
 }
 
 func TestAFollowerThatHasAnsweredASealAcceptsNothing(t *testing.T) {
@@ -223,10 +296,7 @@ func TestAFollowerThatHasAnsweredASealAcceptsNothing(t *testing.T) {
 	answers := s.Hold(all(from(fellow), to(heir), agreements))
 	s.Drop(all(from(fellow), sealAnswers))
 	s.Drop(all(from(heir), proposals))
-	s.Drop(all(to(heir, fellow), func(m sim.Message) bool {
-		m.Raft, m.RaftStatus, m.Map = nil, nil, nil
-		return false
-	}))
+	s.keepMapsFrom(heir, fellow)
 	writer.Pause()
 	answers.Wait()
 	writer.Resume()
@@ -239,17 +309,12 @@ func TestAFollowerThatHasAnsweredASealAcceptsNothing(t *testing.T) {
 	s.end("before")
 }
 
-func TestAWriterHandsOverOnlyOnceAFollowerHasWaivedItsPart(t *testing.T) {
+func TestAWriterHandsOverOnlyOnceAFollowerHasConfirmedTheRevocation(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	s.save("before")
 	writer, heir, fellow := s.succession()
-	s.Drop(waivers)
-	s.Drop(all(to(heir, fellow), func(m sim.Message) bool {
-		if m.Raft, m.RaftStatus, m.Map = nil, nil, nil; m.From != heir {
-			m.Handovers = nil
-		}
-		return false
-	}))
+	s.Drop(grants)
+	s.keepMapsFrom(heir, fellow)
 	writer.Terminate()
 	s.untilPlanned()
 	s.Run(5 * time.Millisecond)
@@ -278,9 +343,9 @@ func TestARebuildKeepsATakeoverThatTheLostStoreNeverRecorded(t *testing.T) {
 	s.expectList(s.client.Read(orders), "before", "after", "without a store", "last")
 }
 
-func TestFollowersAgreeOnlyInEpochsThatBeganAfterTheUpgrade(t *testing.T) {
+func TestFollowersAgreeOnlyAfterTheUpgrade(t *testing.T) {
 	s := beginAtLastRelease(t, sim.Config{})
-	heard := s.overhear(func(m sim.Message) bool { return agreements(m) || waivers(m) })
+	heard := s.overhear(func(m sim.Message) bool { return agreements(m) || grants(m) })
 	failOver := func(event string) {
 		writer := s.Writer(0)
 		writer.Kill()
@@ -292,13 +357,12 @@ func TestFollowersAgreeOnlyInEpochsThatBeganAfterTheUpgrade(t *testing.T) {
 	s.upgrade(s.Nodes[0], s.Nodes[1])
 	failOver("mixed")
 	s.upgrade(s.Nodes...)
+	s.expect(len(*heard) == 0, "a cluster of the old version had agreements or grants")
 	s.expect(s.finishUpgrade(s.Nodes[0]).Code == api.Code_OK, "the upgrade was refused")
-	s.expect(len(*heard) == 0 && !s.Map().Shards[0].Open().FollowersMayEnd, "an epoch of the old version had agreements or waivers")
-	failOver("upgraded")
-	agreed := s.takeoversAgreed()
+	s.Run(time.Second)
 	failOver("new")
-	s.expect(s.takeoversAgreed() > agreed, "no takeover was agreed")
-	s.end("old", "mixed", "upgraded", "new")
+	s.expectReached(coverage.TakeoverAgreed)
+	s.end("old", "mixed", "new")
 }
 
 // A trim, a group's progress, a backup's cut and the archive all name offsets of an epoch that the map lacks.

@@ -94,7 +94,7 @@ func TestASealWaitsForTheWritesQueuedBeforeIt(t *testing.T) {
 func TestOfTwoRivalRecoveriesOnlyOneEndCounts(t *testing.T) {
 	for winner, want := range map[string][]string{"the longer tail": {"contested"}, "the shorter tail": nil} {
 		t.Run(winner, func(t *testing.T) {
-			s := beginApart(t, withLoneWriters)
+			s := beginApart(t, withoutAgreements)
 			writer, a, b := s.cast()
 			epoch := s.Epoch(0)
 			s.strand("contested")
