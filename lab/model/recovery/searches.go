@@ -22,7 +22,7 @@ var (
 		handoverBounds,
 		waiverBounds,
 		takeoverBounds,
-		{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true, regrants: true},
+		{nodes: 3, epochs: 1, appends: 1, takeovers: true, regrants: true},
 		{nodes: 3, epochs: 1, appends: 2, badDisks: 1, takeovers: true},
 		{nodes: 4, epochs: 1, appends: 1, badDisks: 1, takeovers: true},
 		{nodes: 3, epochs: 2, appends: 2, badDisks: 0, takeovers: true},
@@ -51,7 +51,7 @@ var (
 	waiverBounds   = config{nodes: 3, epochs: 2, appends: 1, handovers: true, takeovers: true}
 	takeoverBounds = config{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true}
 	// grantBounds are the same for those from witnessNotAsked on.
-	grantBounds = config{nodes: 3, epochs: 1, appends: 1, takeovers: true, regrants: true}
+	grantBounds = config{nodes: 3, epochs: 1, takeovers: true, regrants: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.

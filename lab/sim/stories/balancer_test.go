@@ -62,10 +62,11 @@ func TestASlowNodeLosesItsRelayedClientsWithItsShards(t *testing.T) {
 	const delay = 55 * time.Millisecond
 	s := begin(t, five)
 	s.trickle()
-	clients, slow := s.clientsBehindABalancer(20), s.Others(s.Writer(s.ShardOf(orders)))[0]
-	relayed := s.overhear(all(from(slow), relaysRequests))
+	clients := s.clientsBehindABalancer(20)
+	relayed := s.overhear(all(from(s.Others(s.Writer(s.ShardOf(orders)))...), relaysRequests))
 	s.appendFromEach(clients)
-	s.expect(len(*relayed) > 0, "no client has the slow node for its relay")
+	s.expect(len(*relayed) > 0, "no client has another node than the writer for its relay")
+	slow := (*relayed)[0].From
 	s.delay(delay, from(slow))
 	s.untilRelieved(slow)
 	s.Run(2 * time.Second)

@@ -67,8 +67,10 @@ func TestASlowAttemptCannotSucceedAfterItsRetryWasRefused(t *testing.T) {
 
 	// The name is free, and the writer is another, when the first attempt arrives.
 	s.client.Deregister(holder).Must()
+	epoch := s.Epoch(0)
 	s.Writer(0).Crash()
 	s.save("served")
+	s.untilClosed(epoch)
 	s.expectCode(attempt(), api.Code_CONFLICT)
 	s.expectList(s.client.Discover(billing))
 }

@@ -131,7 +131,7 @@ func TestAStoppingNodeSealsAFewShardsAtATime(t *testing.T) {
 }
 
 func TestEachNodeProposesItsClosesTogether(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 5, Shards: 60})
+	s := begin(t, sim.Config{Nodes: 5, Shards: 60, Tuning: withoutAgreements.Tuning})
 	dead := s.bystander()
 	orphans := s.writtenBy(dead)
 
@@ -161,7 +161,7 @@ func TestEachNodeProposesItsClosesTogether(t *testing.T) {
 }
 
 func TestFollowersKeepRecordsThatComeBeforeTheirEpoch(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutAgreements)
 	writer, heir, follower := s.cast()
 	late := s.Hold(all(to(follower), raft))
 	s.Drop(all(to(s.Voters()...), records)) // The stand-in can't help to commit.

@@ -278,7 +278,7 @@ func TestAMoveHidesNoEpochWhoseWriterWasWiped(t *testing.T) {
 	s.until(func() bool { return s.Writer(0) != first })
 	s.until(func() bool { return s.Writer(0) == first })
 	s.Run(10 * time.Millisecond)
-	s.Drop(func(m sim.Message) bool { return len(m.Seals) > 0 })
+	s.Drop(func(m sim.Message) bool { return seals(m) || agreements(m) })
 	epoch, wiped := s.Epoch(0), first.ID()
 	replaceDisks(first)
 	s.until(func() bool { return !s.Map().Has(wiped) && s.Map().Has(first.ID()) })
