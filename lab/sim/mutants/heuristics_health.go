@@ -98,7 +98,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"abandoned-election", "a voter waits for a candidate that has given way",
 		story("TestAnElectionIsNotLeftToAVoterThatGivesWay"), []Edit{
-			{"protocol/epochstore/campaign.go", "if abandoned ||", "if abandoned && false ||"},
+			{"protocol/epochstore/campaign.go", "if abandoned &&", "if abandoned && false &&"},
 		}},
 	{"won-election", "two voters that give way depose each other, and the third never stands",
 		story("TestAVoterStandsBetweenTwoThatWinAndGiveWay"), []Edit{
