@@ -10,7 +10,11 @@
 // either, so leaving one out or getting one wrong costs only time.
 package prefetch
 
-import "unsafe"
+import (
+	"iter"
+	"slices"
+	"unsafe"
+)
 
 // mostBytes bounds one request. The processor notices a longer sequential read by itself.
 const mostBytes = 1 << 10
@@ -22,8 +26,22 @@ func Value[T any](p *T) {
 	}
 }
 
+// Span asks for a struct's fields from one up to another. The caller must have compared the struct's pointer with nil,
+// or Go checks it by reading through it, which is the very miss that is to be avoided.
+func Span[A, B any](from *A, to *B) {
+	lines(unsafe.Pointer(from), uintptr(unsafe.Pointer(to))-uintptr(unsafe.Pointer(from)))
+}
+
 // ToWrite asks for the first cache line of *p, and takes it from other cores. An atomic change would otherwise wait for that.
 func ToWrite[T any](p *T) { lineToWrite(unsafe.Pointer(p)) }
+
+// AheadToWrite is ToWrite for where the items will go that are appended to s a little later.
+func AheadToWrite[T any](s []T) {
+	const aheadBytes = 256
+	if ahead := len(s) + aheadBytes/int(unsafe.Sizeof(s[0])); ahead < cap(s) {
+		ToWrite(&s[:ahead+1][ahead])
+	}
+}
 
 // Behind asks for the start of what an interface points to. x may be nil.
 func Behind(x any) {
@@ -87,6 +105,24 @@ func (q *Queue) Run() {
 	clear(q.steps)
 	q.steps = q.steps[:0]
 	q.runs++
+}
+
+// Each yields items in order. Before each few, it has Visit and Run prepare for them, so that a long list doesn't push its own start out of the cache.
+func Each[T any](q *Queue, items []*T, prepare func(*T, *Queue, uint64)) iter.Seq[*T] {
+	const few = 32
+	return func(yield func(*T) bool) {
+		for some := range slices.Chunk(items, few) {
+			for _, item := range some {
+				Visit(q, item, prepare, 0)
+			}
+			q.Run()
+			for _, item := range some {
+				if !yield(item) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // A Once lets a step skip a value that it has seen in the same Run.

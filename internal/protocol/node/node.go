@@ -241,7 +241,7 @@ func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	var watchAt time.Duration
 	if n.log != nil {
-		n.log.ApplyCommitted()
+		n.log.ApplyCommitted(now)
 		n.shards.WriteCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}
@@ -283,7 +283,7 @@ func (n *Node) Flush() (next time.Duration) {
 	n.flushRelay()
 	n.targets.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
-	next = min(next, cmp.Or(n.sessions.ReleaseAnswers(now), next))
+	n.sessions.ReleaseAnswers(now)
 	next = min(next, cmp.Or(n.host.Bulk.Due(now), next))
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
@@ -357,6 +357,7 @@ func (n *Node) tick(now time.Duration) {
 		n.log.History.SweepArchive(now)
 		n.shards.Sweep(now)
 	}
+	n.shards.FireTimers(now) // After the quotas' report, which would take uncommitted events for counted.
 }
 
 func (n *Node) health(now time.Duration) peer.Health {

@@ -26,8 +26,8 @@ type runningMachine struct {
 	empty []byte
 }
 
-// startMachines starts every machine in the table of operations. The node itself knows three:
-// it runs the registry's timers, any write may have to pass a fence, and a loss leaves values unconfirmed.
+// startMachines starts every machine in the table of operations. The node itself knows four: it runs the registry's
+// timers and fires clients', any write may have to pass a fence, and a loss leaves values unconfirmed.
 func (s *shard) startMachines() {
 	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(s.set.tuning.MaxStateBytes), Now: s.set.host.Now}
 	s.room = shared.Room
@@ -40,6 +40,7 @@ func (s *shard) startMachines() {
 	s.values = s.machine(cursors.Definition).(*cursors.Machine)
 	s.values.IsUnsure = s.isUnsureValue
 	s.startStreams()
+	s.startTimers()
 	s.registry.OnChange = s.registryChanged
 }
 
@@ -59,8 +60,17 @@ func (s *shard) machine(kind *machine.Definition) machine.Machine {
 // Unwatched implements shardlog.App.
 func (s *shard) Unwatched() bool { return s.hub.Unwatched() }
 
-// Apply implements shardlog.App. For an event it must change nothing of s.set, except through the
-// hub, since it may run beside other shards' Apply.
+// Publish implements shardlog.App.
+func (s *shard) Publish() { s.hub.Publish() }
+
+// IsLocal implements shardlog.App. A change to the registry may resume a writer's renewals, and
+// the watchers of a subset look at the state that it leaves.
+func (s *shard) IsLocal(r record.Record) bool {
+	kind := r.Kind()
+	return kind == record.Event && !s.hub.MustPublish() || kind.IsChange() && !s.IsWriter() && s.registry.Leases == nil && s.hub.Unwatched()
+}
+
+// Apply implements shardlog.App. For a record that IsLocal it must change nothing of s.set, since it may run beside other shards' Apply.
 func (s *shard) Apply(e record.Entry) {
 	s.History.Count(e)
 	kind, info := e.Record.Kind(), s.Info()
@@ -71,7 +81,7 @@ func (s *shard) Apply(e record.Entry) {
 	if info.Unsure.Has(e.Offset) {
 		s.hub.Jumped() // Reading from here, its watchers meet the loss.
 	} else {
-		s.hub.Publish(e)
+		s.hub.Match(e)
 	}
 }
 
@@ -160,6 +170,9 @@ func (s *shard) Checkpoint() (encode func() []shardlog.Section) {
 		return sections
 	}
 }
+
+// LastingBytes implements shardlog.App.
+func (s *shard) LastingBytes() int { return s.timers.Bytes() }
 
 // Decode implements shardlog.App. A machine whose section is missing starts empty.
 func (s *shard) Decode(sections []shardlog.Section) (restore func(), err error) {

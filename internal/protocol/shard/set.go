@@ -7,7 +7,7 @@
 //   - a read of records (read.go) or of state (lookup.go, streams.go);
 //   - a subscription (watch.go), or a step of a backup (cuts.go).
 //
-// machines.go applies committed records. The Set is the only way in: the node's turn drives it (set.go), and
+// machines.go applies committed records, and timers.go appends the events of timers. The Set is the only way in: the node's turn drives it (set.go), and
 // package admin has it describe itself (describe.go). What belongs to one client, whatever the shard, is in package session.
 package shard
 
@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
@@ -76,13 +77,15 @@ type Set struct {
 	log    *shardlog.Log
 	shards []*shard
 
-	spare    spareWrite
-	served   served
-	waited   commitWaits
-	unnoted  []*shard // See commitnotes.go.
-	expiry   expiryPause
-	lockWait lockWait
-	loads    loads
+	prefetches prefetch.Queue
+	spare      spareWrite
+	served     served
+	waited     commitWaits
+	unnoted    []*shard // See commitnotes.go.
+	expiry     expiryPause
+	lockWait   lockWait
+	loads      loads
+	firing     firing
 
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
@@ -166,7 +169,7 @@ func (set *Set) Sweep(now time.Duration) {
 	set.sweepLeases(now)
 	set.outwaitLocks(now)
 	set.balance(now)
-	for _, s := range set.shards {
+	for s := range set.sweep() {
 		s.expireCuts(now)
 		s.expireParked(now)
 		s.sweepMachines(now)

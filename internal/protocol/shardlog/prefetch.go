@@ -5,9 +5,9 @@ import (
 
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/dedup"
-	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // This file asks for the memory that a batch of messages, syncs or writes is about to need. It changes
@@ -22,22 +22,22 @@ const (
 
 // Prefetch prepares for Receive.
 func (l *Log) Prefetch(e *peer.Envelope) {
-	visit := func(id record.ShardID, step func(*Shard, *prefetch.Queue, uint64), offset record.Offset) {
+	visit := func(id record.ShardID, step func(*Shard, *prefetch.Queue, uint64)) {
 		if int(id) < len(l.shards) {
-			prefetch.Visit(&l.prefetches, l.shards[id], step, uint64(offset))
+			prefetch.Visit(&l.prefetches, l.shards[id], step, 0)
 		}
 	}
 	for i := range e.Replicates {
-		visit(e.Replicates[i].Run.Shard, (*Shard).prefetchFollowing, e.Replicates[i].Commit)
+		visit(e.Replicates[i].Run.Shard, (*Shard).prefetchFollowing)
 	}
 	for _, m := range e.Acks {
-		visit(m.At.Shard, (*Shard).prefetchWriter, m.Synced)
+		visit(m.At.Shard, (*Shard).prefetchSyncing)
 	}
 	for _, m := range e.ReadIndexes {
-		visit(m.At.Shard, (*Shard).prefetchParts, 0)
+		visit(m.At.Shard, (*Shard).prefetchParts)
 	}
 	for _, m := range e.ReadIndexAcks {
-		visit(m.ReadIndex.At.Shard, (*Shard).prefetchParts, 0)
+		visit(m.ReadIndex.At.Shard, (*Shard).prefetchParts)
 	}
 	l.prefetches.Run()
 }
@@ -45,22 +45,61 @@ func (l *Log) Prefetch(e *peer.Envelope) {
 // prefetchSynced prepares for the end of a group commit of so many tails.
 func (l *Log) prefetchSynced(tails int) {
 	for i := range tails {
-		stored := l.stored.At(i)
-		prefetch.Visit(&l.prefetches, stored.shard, (*Shard).prefetchWriter, uint64(stored.tail))
+		prefetch.Visit(&l.prefetches, l.stored.At(i).shard, (*Shard).prefetchSyncing, 0)
 	}
 	l.prefetches.Run()
 }
 
-func (l *Log) prefetchSweep() {
-	for _, s := range l.shards {
+// prefetchStoring prepares for storeAndSend. In a long turn, the first shards have left the cache again.
+func (l *Log) prefetchStoring() {
+	for _, s := range l.dirty.shards {
+		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchUnstored, 0)
+	}
+	l.prefetches.Run()
+}
+
+func (s *Shard) prefetchUnstored(*prefetch.Queue, uint64) {
+	prefetch.Value(s.writer)
+	if s.window.has(s.tail) {
+		first, second := s.window.entries.Parts(int(s.tail-s.window.start), s.window.entries.Len())
+		prefetch.Slice(first)
+		prefetch.Slice(second)
+	}
+}
+
+// prefetchAsking prepares for sending probes, and for what the App says beside them.
+func (l *Log) prefetchAsking() {
+	for _, s := range l.asking.shards {
 		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchParts, 0)
 	}
 	l.prefetches.Run()
 }
 
+// prefetchSweep asks for what a sweep looks at.
+func (s *Shard) prefetchSweep(q *prefetch.Queue, _ uint64) {
+	s.prefetchReview(q, 0)
+	s.History.Prefetch(q)
+	if s.isReplica {
+		prefetch.Value(s.dedup)
+		s.app.Prefetch(q)
+	}
+}
+
+// prefetchReview asks for what placement looks at.
+func (s *Shard) prefetchReview(q *prefetch.Queue, _ uint64) {
+	prefetch.Slice(s.segment.Replicas)
+	prefetch.Visit(q, s.writer, func(w *writer, _ *prefetch.Queue, _ uint64) { prefetch.Value(w.inFlight) }, 0)
+	prefetch.Visit(q, s.Info(), func(info *shardmap.Shard, q *prefetch.Queue, _ uint64) {
+		prefetch.Slice(info.Homes)
+		prefetch.Visit(q, &info.Segments[len(info.Segments)-1], func(open *shardmap.Segment, _ *prefetch.Queue, _ uint64) {
+			prefetch.Slice(open.Replicas)
+		}, 0)
+	}, 0)
+}
+
 // prefetchNextRecords is for a long run of committed records, of which earlier steps have asked for only the first.
 func (s *Shard) prefetchNextRecords() {
-	s.prefetchRun(&s.log.prefetches, uint64(s.commit), true)
+	s.prefetchFolding(&s.log.prefetches, 0)
 	s.log.prefetches.Run()
 }
 
@@ -80,66 +119,51 @@ func (s *Shard) prefetchWriting(q *prefetch.Queue, producer uint64) {
 	}, producer)
 }
 
-// prefetchParts asks for what probes and sweeps look at.
+// prefetchParts asks for what probes look at.
 func (s *Shard) prefetchParts(q *prefetch.Queue, _ uint64) {
 	prefetch.Slice(s.segment.Replicas)
 	prefetch.Slice(s.freshness.waiters)
 	prefetch.Value(s.Info())
 	prefetch.Value(s.writer)
-	s.app.Prefetch(q)
+	s.app.PrefetchConfirming(q)
 }
 
-func (s *Shard) prefetchFollowing(q *prefetch.Queue, commit uint64) {
+func (s *Shard) prefetchFollowing(*prefetch.Queue, uint64) {
 	prefetch.Slice(s.segment.Replicas)
 	prefetch.Value(s.window.entries.Vacancy())
-	s.prefetchApplying(q, commit)
 }
 
-// prefetchWriter is for the news that some replica has synced up to an offset.
-func (s *Shard) prefetchWriter(q *prefetch.Queue, synced uint64) {
-	if s.writer == nil {
-		prefetch.Slice(s.segment.Replicas)
-	} else if prefetch.Value(s.writer); record.Offset(synced) > s.commit {
-		prefetch.Later(q, s, (*Shard).prefetchCommitting, synced)
-	}
+// prefetchSyncing is for the news that some replica has synced.
+func (s *Shard) prefetchSyncing(*prefetch.Queue, uint64) {
+	prefetch.Slice(s.segment.Replicas)
+	prefetch.Value(s.writer)
 }
 
-func (s *Shard) prefetchCommitting(q *prefetch.Queue, synced uint64) {
-	furthest := s.synced
-	for i := range s.writer.followers {
-		furthest = max(furthest, s.writer.followers[i].synced)
-	}
-	s.prefetchApplying(q, min(synced, uint64(furthest)))
+// prefetchPublishing prepares for publish.
+func (s *Shard) prefetchPublishing(q *prefetch.Queue, _ uint64) {
+	s.app.PrefetchPublish(q)
+	prefetch.Visit(q, s.writer, func(w *writer, q *prefetch.Queue, _ uint64) {
+		prefetch.Visit(q, w.inFlight, (*dedup.Writer).PrefetchAnswering, 0)
+	}, 0)
 }
 
-// prefetchApplying prepares for applying the first records below commit.
-func (s *Shard) prefetchApplying(q *prefetch.Queue, commit uint64) {
-	if !s.appliesLater() {
-		s.prefetchRun(q, commit, true)
-	}
-}
-
+// prefetchFolding prepares for folding the first records below the commit. It gives its later steps their number.
 func (s *Shard) prefetchFolding(q *prefetch.Queue, _ uint64) {
-	s.prefetchRun(q, uint64(s.commit), false)
-}
-
-// prefetchRun gives its later steps the number of records.
-func (s *Shard) prefetchRun(q *prefetch.Queue, commit uint64, answers bool) {
 	from := s.state.applied
-	if record.Offset(commit) <= from || !s.window.has(from) {
+	if s.commit <= from || !s.window.has(from) {
 		return
 	}
-	to := min(record.Offset(commit), s.window.end(), from+prefetchedRecords)
+	to := min(s.commit, s.window.end(), from+prefetchedRecords)
 	first, second := s.window.entries.Parts(int(from-s.window.start), int(to-s.window.start))
 	prefetch.Slice(first)
 	prefetch.Slice(second)
 	prefetch.Value(s.Info())
 	prefetch.Value(s.dedup)
-	prefetch.Visit(q, s.History, (*history.Shard).PrefetchIndex, 0)
+	s.History.Prefetch(q)
 	s.app.Prefetch(q)
-	if s.writer != nil && answers {
-		prefetch.Visit(q, s.writer.inFlight, (*dedup.Writer).PrefetchSettling, uint64(to-from))
-	}
+	prefetch.Visit(q, s.writer, func(w *writer, q *prefetch.Queue, records uint64) {
+		prefetch.Visit(q, w.inFlight, (*dedup.Writer).PrefetchFolding, records)
+	}, uint64(to-from))
 	prefetch.Later(q, s, (*Shard).prefetchRecords, uint64(to-from))
 }
 

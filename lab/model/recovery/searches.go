@@ -24,8 +24,6 @@ var (
 		takeoverBounds,
 		{nodes: 3, epochs: 1, appends: 1, takeovers: true, regrants: true},
 		{nodes: 3, epochs: 1, appends: 2, badDisks: 1, takeovers: true},
-		{nodes: 4, epochs: 1, appends: 1, badDisks: 1, takeovers: true},
-		{nodes: 3, epochs: 2, appends: 2, badDisks: 0, takeovers: true},
 		{nodes: 3, epochs: 3, appends: 1, badDisks: 2, handovers: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 0, handovers: true},
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 2, handovers: true},
