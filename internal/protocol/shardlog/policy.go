@@ -45,14 +45,9 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
-<<<<<<< HEAD
-	for _, s := range l.shards {
+	for s := range prefetch.Each(&l.prefetches, l.shards, (*Shard).prefetchReview) {
 		s.reviewGrant(sweep)
 		if s.recovery != nil || s.isDraining() || s.isAgreeing() {
-=======
-	for s := range prefetch.Each(&l.prefetches, l.shards, (*Shard).prefetchReview) {
-		if s.recovery != nil || s.isDraining() {
->>>>>>> main
 			continue
 		}
 		change := cluster.Review(s.view(now))
