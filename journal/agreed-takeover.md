@@ -46,6 +46,7 @@ Each close is checked against all that the followers could still agree on. All s
 
 | nodes | epochs | appends | bad disks | with | states |
 | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 1 | 1 | | 2,295,836 |
 | 3 | 1 | 1 | 0 | a second grant | 1,288,612 |
 | 3 | 2 | 1 | 0 | handovers | 7,375,200 |
 | 3 | 1 | 2 | 1 | no witness yet | 15,269,619 |
