@@ -52,7 +52,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"tails-with-seals", "a follower that lacks the last records fetches them, in four more hops",
 		story("TestATailGoesWithTheSealOrItsAnswer"), []Edit{
-			{"protocol/shardlog/sharetail.go", "bytes < room", "bytes < 0"},
+			{"protocol/shardlog/sharetail.go", "bytes >= room", "bytes >= 0"},
 		}},
 	{"takeover-copies-at-once", "a copy of the tail first waits for the sync of other shards' records",
 		story("TestATakeoverCostsAFewSyncs"), []Edit{

@@ -15,13 +15,15 @@ func sharedTails(m sim.Message) bool { return len(m.Tails) > 0 }
 // The writer and one follower have an acknowledged record. The writer is cut off, and a second fault
 // comes while the other follower gets the record from the first. At most one disk is lost or old.
 func TestASharedTailOutlastsASecondFaultAtAnyStep(t *testing.T) {
-	steps := map[string]match{"sharing": sharedTails, "answering": sealAnswers, "closing": proposals}
+	steps := map[string]match{"sharing": sharedTails, "answering": sealAnswers, "closing": proposals, "agreeing": agreements, "recording": proposals}
 	for step, sends := range steps {
 		for _, fault := range []string{"crashes", "is wiped", "gets an old disk"} {
 			for _, victim := range []string{"the writer", "the holder", "the other"} {
 				for order, first := range map[string]int{"first": 1, "second": 2} {
 					t.Run(victim+" "+fault+" while "+step+", and the holder is "+order, func(t *testing.T) {
-						s := beginApart(t, sim.Config{})
+						config := withoutAgreements
+						config.Tuning.NoTakeovers = step != "agreeing" && step != "recording"
+						s := beginApart(t, config)
 						replicas := s.Replicas(0)
 						writer, holder, other := replicas[0], replicas[first], replicas[3-first]
 						n := map[string]*sim.Node{"the writer": writer, "the holder": holder, "the other": other}[victim]

@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
-// These stories time an unplanned change of epoch, from the death of the writer until its shards serve again.
+// These stories time a recovery, from the death of the writer until its shards serve again.
 
 // takeoverSync is the most that is added to a disk operation in them, which then takes 3.5 ms on average.
 const takeoverSync = 6 * time.Millisecond
@@ -23,7 +23,7 @@ func meanTakeover(t *testing.T, victim func(*story) *sim.Node) (s *story, mean t
 	t.Parallel()
 	const clusters = 40
 	for i := range uint64(clusters) {
-		s = newStory(t, sim.Config{Nodes: 5, Shards: 60, Seed: *seed*clusters + i})
+		s = newStory(t, sim.Config{Nodes: 5, Shards: 60, Tuning: withoutAgreements.Tuning, Seed: *seed*clusters + i})
 		s.slowDisks(takeoverSync)
 		mean += s.timeTakeover(victim(s)) / clusters
 	}
