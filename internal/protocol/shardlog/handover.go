@@ -46,6 +46,7 @@ func (s *Shard) proposePlan(change placement.Change) bool {
 	}
 	s.countReplicas(replicas)
 	s.handover.proposed = true
+	s.revokeGrant()
 	l.plans = append(l.plans, shardmap.Plan{Shard: s.ID, Epoch: s.segment.Epoch, Replicas: replicas, Reason: change.Reason})
 	return true
 }
@@ -56,6 +57,7 @@ func (s *Shard) followPlan() {
 	if s.Info().Planned != nil && s.writer != nil && !s.isDraining() {
 		s.handover.drainingSince = s.log.Now()
 		s.log.draining = append(s.log.draining, s)
+		s.revokeGrant()
 	}
 	// An operator has given up the epoch before. Its close will skip this one, so what this one took would be lost.
 	if s.isAhead() && s.log.Map.Recorded().Shards[s.ID].IsAbandoned() {
@@ -69,7 +71,7 @@ func (s *Shard) isDraining() bool { return s.handover.drainingSince != 0 }
 // meanwhile: after a restart, its offset would pass for a committed one of the epoch before.
 func (s *Shard) isAhead() bool { return s.log.Map.IsAhead(s.ID) }
 
-// flushHandovers proposes the new plans, and begins the next epoch of each shard that has drained.
+// flushHandovers proposes the new plans, and begins the next epoch of each shard that has drained, or whose takeover is agreed.
 func (l *Log) flushHandovers() {
 	if len(l.plans) > 0 {
 		l.store.Propose(shardmap.Command{Plans: l.plans})
@@ -79,7 +81,7 @@ func (l *Log) flushHandovers() {
 	l.draining = slices.DeleteFunc(l.draining, func(s *Shard) bool {
 		switch {
 		case !s.isDraining() || s.recovery != nil:
-		case s.commit == s.window.end():
+		case s.commit == s.window.end() && !s.writer.grants.inForce:
 			l.Count(coverage.HandedOver)
 			drained = append(drained, shardmap.Handover{Shard: s.ID, Next: s.Info().PlannedFrom(s.window.end())})
 		case !s.open() || l.Now()-s.handover.drainingSince > timing.LongestDrain:
@@ -90,16 +92,17 @@ func (l *Log) flushHandovers() {
 		}
 		return true
 	})
-	if len(drained) == 0 {
+	begun := append(drained, l.agreedHandovers()...)
+	if len(begun) == 0 {
 		return
 	}
 	for _, member := range l.Map.Members {
 		if member.ID != l.ID() {
 			e := l.To(member.Addr, peer.Replication) // Behind the epoch's last records, which a follower would otherwise have to fetch.
-			e.Handovers = append(e.Handovers, drained...)
+			e.Handovers = append(e.Handovers, begun...)
 		}
 	}
-	l.store.TakeUp(drained)
+	l.store.TakeUp(begun)
 	l.store.RecordHandovers()
 }
 
