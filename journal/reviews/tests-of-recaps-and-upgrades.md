@@ -23,3 +23,18 @@ Go clients, direct and through the relay, recorded what they sent and got while 
 | The relay with revoked tokens, and with `recover` | Nothing was stored or delivered after a revocation. |
 
 3,000 new seeds passed with the two late fixes to the counts of failures.
+
+## Tests that changed with the agreed takeover
+
+The same model read them, and ran those that now switch agreements off with agreements on.
+
+| change | verdict |
+| --- | --- |
+| Six stories of `sealing_test.go`, and `TestFollowersKeepRecordsThatComeBeforeTheirEpoch`, run without agreements | As strict. Their assertions are unchanged, and they stage a recovery, which is still the fallback. With agreements, those that fail do so because the next epoch rightly serves while its close is held. Agreements have 20 stories of their own. |
+| `TestASharedTailOutlastsASecondFaultAtAnyStep` | Stricter: it has both ways, and two more steps. |
+| `takeover_slow_test.go` times recoveries | As strict for those. The default way is bounded in hops by `TestATakeoverTakesThreeHops`, but its syncs are not counted. |
+| `TestEachNodeProposesItsClosesTogether`, and the two stories of pushed routes | **Narrower.** They no longer cover the default way. With agreements, the first saw 8 new maps where it allows 4, and the others miss their staging. So that change left the default way's maps and pushes without a bound. That is a cost, and no promise. |
+| `TestASlowNodeLosesItsRelayedClientsWithItsShards` slows a node that relays | Staging only. |
+| `TestARecoveryInsideAHandoverHidesNoLoss` | As strict. The pause before the loss is now drawn apart from the step, so it has all four pairs where it had two. The heal and the resume are for takeovers. |
+| `TestASlowAttemptCannotSucceedAfterItsRetryWasRefused` waits for the close | Staging only: it needs the map's writer. |
+| `TestLargeTurnsAreAppliedOnSeveralThreads` runs 30 ms in place of 20 | As strict about what it checks, which is races and not delay. It now has watchers too. |
