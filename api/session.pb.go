@@ -5056,7 +5056,7 @@ type ShardStatus struct {
 	PackedBytes uint64 `protobuf:"varint,140,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"`
 	// Below this offset, only the archive need have the records.
 	Evicted uint64 `protobuf:"varint,230,opt,name=evicted,proto3" json:"evicted,omitempty"`
-	// The offsets that leaps have skipped, oldest first. They have no records.
+	// The offsets that leaps and the latest changes of epoch have skipped, oldest first. They have no records.
 	Skipped       []*Loss `protobuf:"bytes,290,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

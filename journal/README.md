@@ -120,6 +120,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node that is short of CPU works in larger batches](short-of-cpu.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
+- [Every epoch begins 30,011 offsets after the last one's end](skipping-between-epochs.md)
 - [Socket threads around a protocol thread](socket-threads.md)
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
@@ -133,7 +134,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [What the Go clients cost in the bench, and why their calm waits were long](the-go-clients-cost.md)
 - [The failover grew longer, probably by the new pacing](the-longer-failover.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
-- [Durable timers](timers.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [A quota trims only by an exact count](trimming-by-exact-counts.md)
 - [Two rules for sharing room](two-rules-for-room.md)

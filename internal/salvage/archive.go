@@ -52,7 +52,8 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 		}
 		if err := l.folders[id].CheckSnapshot(r.known.Eras, l.begunBy(record.ShardID(id))); err != nil {
 			// Without its newest snapshot, nothing says that this is all of the shard. So a loss follows all that is known.
-			s.end = max(s.end, r.known.Shards[id].Horizon, r.known.Shards[id].Lost.End()) + 1
+			s.end = max(s.end, r.known.Shards[id].Horizon, r.known.Shards[id].Lost.End())
+			s.end = r.known.Shards[id].PastVoid(s.end) + 1
 			s.openEnded = false // That loss is the last.
 			r.Unread = append(r.Unread, fmt.Errorf("shard %d: %w", id, err))
 		}
@@ -77,15 +78,15 @@ func piecesOf(a *archive.Archive, of history.ArchivedShard, packs []shardmap.Obj
 		}
 		o := slices.MaxFunc(open, func(a, b shardmap.Object) int { return cmp.Compare(a.Change, b.Change) })
 		span := record.Range{From: next, To: o.Range.To}
-		pieces = append(pieces, piece{span, func(take func([]record.Entry) error) error {
-			entries, err := a.Entries(of, o)
+		pieces = append(pieces, piece{span, func(take func(batch) error) error {
+			entries, void, err := a.Entries(of, o)
 			if _, damaged := errors.AsType[*history.ArchiveDamage](err); damaged {
 				others := slices.DeleteFunc(slices.Clone(all), func(other shardmap.Object) bool { return other == o || !(record.Ranges{span}).Overlaps(other.Range) })
 				return readInstead(piecesOf(a, of, others, span.From), span, take)
 			} else if err != nil {
 				return err
 			}
-			return take(entries)
+			return take(batch{entries, void})
 		}})
 		next = o.Range.To
 	}
@@ -93,12 +94,13 @@ func piecesOf(a *archive.Archive, of history.ArchivedShard, packs []shardmap.Obj
 }
 
 // readInstead gives all that some pieces have of a range, and then fails with errGone if they lack any of it.
-func readInstead(pieces []piece, span record.Range, take func([]record.Entry) error) error {
+func readInstead(pieces []piece, span record.Range, take func(batch) error) error {
 	var found record.Ranges
 	for _, p := range pieces {
 		part := record.Ranges{p.Within(span)}
-		err := p.read(func(entries []record.Entry) error {
-			return take(slices.DeleteFunc(slices.Clone(entries), func(e record.Entry) bool { return !part.Has(e.Offset) }))
+		err := p.read(func(b batch) error {
+			b.entries = slices.DeleteFunc(slices.Clone(b.entries), func(e record.Entry) bool { return !part.Has(e.Offset) })
+			return take(b)
 		})
 		if err == nil {
 			found = found.Add(p.Range)

@@ -20,7 +20,7 @@ type Backlog struct {
 func (b *Backlog) add(s archivedShard, end record.Offset) {
 	info, before := s.Snapshot.Shard, b.Records
 	from := max(end, info.Horizon)
-	for _, gap := range info.Lost.Gaps(record.Range{From: from, To: max(from, s.Snapshot.State.Next, info.Committed())}) {
+	for _, gap := range info.Void().Gaps(record.Range{From: from, To: max(from, s.Snapshot.State.Next, info.Committed())}) {
 		b.Records += uint64(gap.To - gap.From)
 	}
 	if b.Records > before {

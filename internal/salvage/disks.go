@@ -106,14 +106,25 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 	slices.SortFunc(held, func(a, b record.Stretch) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Range.From, b.Range.From))
 	})
-	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next, min(d.heldByTwo(id), s.spanOf(info, info.Open().Epoch, held).To))
+	skips := d.newest.SkipsFromNowOn(info)
+	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next, min(d.heldByTwo(id), s.spanOf(info, info.Open().Epoch, held, skips).To))
+	s.skipped = s.saved.Index.Epochs.Skips(record.Range{To: s.saved.Next})
 	next := info.Base()
+	// The map and the checkpoint know the epochs up to this one.
+	last := max(info.Open().Epoch, s.saved.Index.Epochs.SegmentAt(shardmap.NoEnd).Epoch)
 	for i, stretch := range held {
-		counted := stretch.Range.Within(s.spanOf(info, stretch.Epoch, held[i:]))
+		counted := stretch.Range.Within(s.spanOf(info, stretch.Epoch, held[i:], skips))
+		if stretch.Epoch > last && counted.From < counted.To {
+			end := max(next, info.Open().Start, s.saved.Next)
+			if skips && shardmap.EndBefore(last, stretch.Epoch, counted.From) == end {
+				s.skipped = s.skipped.Add(record.Range{From: end, To: counted.From})
+			}
+			last = stretch.Epoch
+		}
 		for _, r := range info.Lost.Gaps(counted) {
 			for next = max(next, r.From); next < r.To; {
 				q := record.Query{Shard: id, Epoch: stretch.Epoch, Range: record.Range{From: next, To: min(next+1+(r.To-r.From)/backup.Rounds, r.To)}}
-				s.pieces, next = append(s.pieces, piece{q.Range, func(take func([]record.Entry) error) error { return d.read(q, take) }}), q.Range.To
+				s.pieces, next = append(s.pieces, piece{q.Range, func(take func(batch) error) error { return d.read(q, take) }}), q.Range.To
 			}
 		}
 	}
@@ -149,8 +160,8 @@ func (s *shardRemains) heedCommitNotes() {
 		if p.To <= s.unsureFrom {
 			continue
 		}
-		_ = p.read(func(entries []record.Entry) error { // The copy reports what can't be read.
-			for _, e := range entries {
+		_ = p.read(func(b batch) error { // The copy reports what can't be read.
+			for _, e := range b.entries {
 				if e.Epoch != epoch {
 					epoch, earlierEnd = e.Epoch, end
 				}
@@ -166,7 +177,8 @@ func (s *shardRemains) heedCommitNotes() {
 }
 
 // spanOf returns the offsets at which an epoch's records count. later has what the disks hold, from that epoch on.
-func (s *shardRemains) spanOf(info *shardmap.Shard, epoch record.Epoch, later []record.Stretch) record.Range {
+// skips says that each epoch after the map's open one began with a skip.
+func (s *shardRemains) spanOf(info *shardmap.Shard, epoch record.Epoch, later []record.Stretch, skips bool) record.Range {
 	open := info.Open()
 	if _, span, found := info.Segment(epoch); found && epoch < open.Epoch {
 		return span
@@ -177,13 +189,15 @@ func (s *shardRemains) spanOf(info *shardmap.Shard, epoch record.Epoch, later []
 		return span.Within(record.Range{To: min(s.saved.Next, info.Start())})
 	case !indexed:
 		span = record.Range{From: max(open.Start, s.saved.Next), To: shardmap.NoEnd}
-		if s.saved.Index.Epochs.StartAfter(epoch) < s.saved.Next {
+		if s.saved.Index.Epochs.EndOf(epoch) < s.saved.Next {
 			return record.Range{} // The checkpoint has passed it by.
 		}
 	}
 	// The map may be stale. An epoch ends at the latest where a later one has records.
 	for _, other := range later {
-		if other.Epoch > epoch {
+		if other.Epoch > epoch && skips {
+			span.To = min(span.To, shardmap.EndBefore(epoch, other.Epoch, other.Range.From))
+		} else if other.Epoch > epoch {
 			span.To = min(span.To, other.Range.From)
 		}
 	}
@@ -191,7 +205,7 @@ func (s *shardRemains) spanOf(info *shardmap.Shard, epoch record.Epoch, later []
 }
 
 // read goes from one disk to the next wherever one has damage.
-func (d *Disks) read(q record.Query, take func([]record.Entry) error) error {
+func (d *Disks) read(q record.Query, take func(batch) error) error {
 	q.MaxRecords, q.MaxBytes = math.MaxInt, history.PageBytes
 	for i := 0; q.Range.From < q.Range.To; {
 		if i == len(d.stores) {
@@ -199,7 +213,7 @@ func (d *Disks) read(q record.Query, take func([]record.Entry) error) error {
 		}
 		page := await(func(done func(record.Page)) { d.stores[i].Read(q, done) })
 		if i++; page.Next != q.Start() {
-			if err := take(page.Entries); err != nil {
+			if err := take(batch{entries: page.Entries}); err != nil {
 				return err
 			}
 			q, i = q.Rest(page.Next), 0

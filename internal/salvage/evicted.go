@@ -21,7 +21,7 @@ func (r *Remains) AddEvicted(a *archive.Archive) error {
 		if err != nil {
 			return fmt.Errorf("reading the archive of shard %d: %w", id, err)
 		}
-		accounted := slices.Clone(info.Lost)
+		accounted := s.skipped.Union(info.Void())
 		for _, p := range s.pieces {
 			accounted = accounted.Add(p.Range)
 		}

@@ -33,7 +33,7 @@ func (s archivedShard) remains(end record.Offset) (shardRemains, error) {
 	for _, o := range slices.Concat(s.Packs, s.Indexes) { // The indexes show if the newest packs are missing.
 		end = max(end, o.Range.To)
 	}
-	position := info.Lost.Reach(max(end, info.Horizon))
+	position := info.PastVoid(max(end, info.Horizon))
 	start, err := s.startFor(position)
 	if err != nil {
 		return shardRemains{}, err
@@ -102,13 +102,15 @@ func (s archivedShard) wentThrough(old *archive.Snapshot) bool {
 
 // checkWhole fails with errGone unless the packs have every record of a range, as it was written.
 func (s archivedShard) checkWhole(span record.Range) error {
-	skipped := s.Snapshot.Shard.Skipped
-	next := skipped.Reach(span.From)
+	info := s.Snapshot.Shard
+	next := shardmap.PastAll(span.From, info, info.Skipped)
 	for _, p := range s.piecesFrom(next) {
-		err := p.read(func(entries []record.Entry) error {
-			for _, e := range entries {
+		err := p.read(func(b batch) error {
+			skipped := b.skipped(info).Union(info.Skipped)
+			next = shardmap.PastAll(next, info, skipped)
+			for _, e := range b.entries {
 				if e.Offset == next && !history.IsRemoved(e) {
-					next = skipped.Reach(next + 1)
+					next = shardmap.PastAll(next+1, info, skipped)
 				}
 			}
 			return nil

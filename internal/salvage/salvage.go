@@ -48,6 +48,8 @@ type shardRemains struct {
 	saved  shardlog.SavedState
 	// pieces is in order, from the horizon or before it, and none overlap.
 	pieces []piece
+	// skipped has the offsets between epochs that no piece covers, as far as the map lacks them.
+	skipped record.Ranges
 	// Whatever the pieces lack below end is a loss. Records from unsureFrom on may never have been committed.
 	end, unsureFrom record.Offset
 	// unreached lies between the last piece and the checkpoint, if that is ahead. Its trims and deletions
@@ -61,10 +63,28 @@ type shardRemains struct {
 	lastEventMs int64
 }
 
-// A piece is some consecutive records. read gives them a page at a time, perhaps with others, and fails with errGone if it never can.
+// A piece is some consecutive records. read gives them a batch at a time, perhaps with others, and fails with errGone if it never can.
 type piece struct {
 	record.Range
-	read func(take func([]record.Entry) error) error
+	read func(take func(batch) error) error
+}
+
+// A batch is some records of a piece. void has offsets among them that had none when they were archived.
+type batch struct {
+	entries []record.Entry
+	void    record.Ranges
+}
+
+// skipped returns the void offsets that were skipped between epochs. Any others are lost, whether or not the map says so.
+func (b batch) skipped(info *shardmap.Shard) (skipped record.Ranges) {
+	for _, void := range b.void {
+		for _, r := range info.Lost.Gaps(void) {
+			if info.FitsSkips(r) {
+				skipped = skipped.Add(r)
+			}
+		}
+	}
+	return skipped
 }
 
 var (
@@ -145,9 +165,9 @@ func (c *copying) begin(id record.ShardID) error {
 	if c.states = append(c.states, st); err != nil {
 		return err
 	}
-	pages, accounted := []*api.BackupPart_Page{{Removed: backup.Risen(s.floors)}}, record.Ranges{}
+	pages, accounted := []*api.BackupPart_Page{{Removed: backup.Risen(s.floors)}}, s.skipped.Union(info.Void())
 	for _, lost := range info.Lost {
-		if accounted = accounted.Add(lost); lost.To > info.Horizon && len(info.Skipped.Gaps(lost)) > 0 {
+		if lost.To > info.Horizon && len(info.Skipped.Gaps(lost)) > 0 {
 			pages = append(pages, &api.BackupPart_Page{LostUntil: uint64(lost.To)})
 		}
 	}
@@ -207,7 +227,7 @@ func (c *copying) lackHeads(id record.ShardID, span record.Range, why string) *a
 func (c *copying) turn(id record.ShardID, round int) error {
 	pieces := c.shards[id].pieces
 	for _, p := range pieces[len(pieces)*round/backup.Rounds : len(pieces)*(round+1)/backup.Rounds] {
-		err := p.read(func(entries []record.Entry) error { return c.sendEvents(id, p.Range, entries) })
+		err := p.read(func(b batch) error { return c.sendEvents(id, p.Range, b.entries) })
 		if errors.Is(err, errGone) && p.To <= c.onlyHeads(id).To {
 			err = c.sendPage(id, c.lackHeads(id, p.Range, "can't all be read"))
 		} else if errors.Is(err, errGone) {

@@ -19,7 +19,7 @@ func eventThen(kind record.Kind, fields record.Fields, unsureFrom record.Offset)
 		{Epoch: 1, Offset: 0, Record: record.Parts{Kind: record.Event, Name: "orders", Data: []byte("paid")}.Encode()},
 		{Epoch: 1, Offset: 1, Record: record.Parts{Kind: kind, Name: "orders", Fields: fields, Data: codec.Append(nil, []any{record.Trim{Before: 2, At: 1}, 2})}.Encode()},
 	}
-	log := piece{record.Range{To: 2}, func(take func([]record.Entry) error) error { return take(entries) }}
+	log := piece{record.Range{To: 2}, func(take func(batch) error) error { return take(batch{entries: entries}) }}
 	info := new(shardmap.Shard)
 	return &Remains{
 		known:  &shardmap.Map{Shards: []*shardmap.Shard{info}},
@@ -69,7 +69,9 @@ func TestACursorFromBeyondTheRemainsSaysResync(t *testing.T) {
 	for next, want := range map[uint64]bool{2: false, 3: true} {
 		r := eventThen(record.Event, nil, 2)
 		cursor := record.Parts{Kind: record.CursorSaved, Name: "reader", Data: []byte(place.Place{Next: []uint64{next}}.String())}.Encode()
-		log := piece{record.Range{To: 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{{Epoch: 1, Record: cursor}}) }}
+		log := piece{record.Range{To: 1}, func(take func(batch) error) error {
+			return take(batch{entries: []record.Entry{{Epoch: 1, Record: cursor}}})
+		}}
 		r.known.Shards, r.shards = append(r.known.Shards, new(shardmap.Shard)), append(r.shards, shardRemains{pieces: []piece{log}, end: 1, unsureFrom: 1})
 		contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {})
 		if err != nil {
@@ -85,7 +87,7 @@ func TestWhatAnArchiveHasRemovedSinceADiskStoppedIsLacking(t *testing.T) {
 	for floor, lacks := range []bool{true, false} {
 		r := eventThen(record.Event, nil, 2)
 		stub := record.Entry{Epoch: 1, Record: record.Parts{Kind: record.Event, Name: "orders"}.Encode().Stub()}
-		pack := piece{record.Range{To: 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{stub}) }}
+		pack := piece{record.Range{To: 1}, func(take func(batch) error) error { return take(batch{entries: []record.Entry{stub}}) }}
 		r.shards[0] = shardRemains{floors: record.Floors{{Offset: record.Offset(floor)}}, pieces: []piece{pack}, uploadedSince: record.Ranges{pack.Range}, end: 1, unsureFrom: 1}
 		r.shards[0].saved.Next = 1
 		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || (contents.Unaccepted > 0) != lacks {
@@ -99,8 +101,8 @@ func TestABackupThatLacksHeadsIsIncomplete(t *testing.T) {
 		pieces []piece
 		lacks  int
 	}{
-		"whole":   {[]piece{{record.Range{From: 1, To: 4}, func(func([]record.Entry) error) error { return nil }}}, 0},
-		"damaged": {[]piece{{record.Range{From: 1, To: 4}, func(func([]record.Entry) error) error { return errGone }}}, 1},
+		"whole":   {[]piece{{record.Range{From: 1, To: 4}, func(func(batch) error) error { return nil }}}, 0},
+		"damaged": {[]piece{{record.Range{From: 1, To: 4}, func(func(batch) error) error { return errGone }}}, 1},
 		"missing": {nil, 1},
 	} {
 		r := eventThen(record.Event, nil, 4)
@@ -129,7 +131,7 @@ func TestACommitNoteVouchesOnlyForItsOwnEpoch(t *testing.T) {
 		var s shardRemains
 		for i, e := range c.entries {
 			e.Offset = record.Offset(i)
-			s.pieces = append(s.pieces, piece{record.Range{From: e.Offset, To: e.Offset + 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{e}) }})
+			s.pieces = append(s.pieces, piece{record.Range{From: e.Offset, To: e.Offset + 1}, func(take func(batch) error) error { return take(batch{entries: []record.Entry{e}}) }})
 		}
 		if s.heedCommitNotes(); s.unsureFrom != c.want {
 			t.Errorf("%s: the records are unsure from %d, want %d", name, s.unsureFrom, c.want)
@@ -154,7 +156,7 @@ func TestAValueThatMayNeverHaveBeenCommittedIsNamed(t *testing.T) {
 			entries = append(entries, record.Entry{Epoch: 1, Offset: record.Offset(i), Record: record.Parts{Kind: record.CursorSaved, Name: put[0], Data: []byte(put[1])}.Encode()})
 		}
 		r := eventThen(record.Event, nil, c.unsureFrom)
-		r.shards[0].pieces = []piece{{record.Range{To: 3}, func(take func([]record.Entry) error) error { return take(entries) }}}
+		r.shards[0].pieces = []piece{{record.Range{To: 3}, func(take func(batch) error) error { return take(batch{entries: entries}) }}}
 		r.known.Shards[0].Unsure = c.recovered
 		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || !slices.Equal(contents.UnsureState, c.want) {
 			t.Errorf("%s: the backup has %+v, and gives %v", name, contents, err)

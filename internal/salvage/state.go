@@ -50,24 +50,26 @@ func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard,
 }
 
 func (st *state) replay(p piece) error {
-	err := p.read(func(entries []record.Entry) error {
-		for _, e := range entries {
+	void := st.info.Lost
+	err := p.read(func(b batch) error {
+		void = void.Union(b.skipped(st.info))
+		for _, e := range b.entries {
 			if next := max(st.next, p.From); e.Offset >= next && e.Offset < p.To && !history.IsRemoved(e) {
-				st.passOver(record.Range{From: next, To: e.Offset})
+				st.passOver(record.Range{From: next, To: e.Offset}, void)
 				st.apply(e)
 			}
 		}
 		return nil
 	})
 	if err == nil {
-		st.passOver(record.Range{From: max(st.next, p.From), To: p.To})
+		st.passOver(record.Range{From: max(st.next, p.From), To: p.To}, void)
 	}
 	return err
 }
 
-// passOver notes some offsets of a piece that have no records to replay.
-func (st *state) passOver(span record.Range) {
-	for _, gap := range st.info.Lost.Gaps(span) {
+// passOver notes some offsets of a piece that have no records to replay, unless they are void.
+func (st *state) passOver(span record.Range, void record.Ranges) {
+	for _, gap := range void.Gaps(span) {
 		if st.thinned.To == 0 {
 			st.thinned.From = gap.From
 		}
@@ -118,7 +120,11 @@ func (c *copying) sendState(id record.ShardID) error {
 			p.Next[i], saved.Overtaken = uint64(next), true
 		}
 		// Each shard ends at its own time, so a reader may have had events that another shard's remains lack.
-		if info := c.known.Shards[shard]; record.Offset(p.Next[i]) > info.Lost.Reach(max(c.endOf(shard), info.Horizon)) {
+		info := c.known.Shards[shard]
+		beyond := record.Range{From: info.Lost.Reach(max(c.endOf(shard), info.Horizon)), To: record.Offset(p.Next[i])}
+		if info.FitsSkips(beyond) {
+			p.Next[i] = uint64(beyond.From)
+		} else if beyond.From < beyond.To {
 			saved.Overtaken = true
 		}
 		return nil

@@ -10,4 +10,4 @@
 
 **Cost.** A flag in each close. If the forgotten close had kept some of that tail, it is lost with the epoch that followed, and reported with it.
 
-**What remains.** [A writer that has restarted](mistaken-vouch-keeps-a-restarted-writers-tail.md).
+[A writer that has restarted](mistaken-vouch-keeps-a-restarted-writers-tail.md) needed another fix.

@@ -169,7 +169,7 @@ func (c *Cluster) checkArchive() {
 		of := history.ArchivedShard{Archive: s.Archive, Cluster: c.newest.Cluster, Shard: record.ShardID(id), Floor: s.ArchiveFloor()}
 		log := c.Log(of.Shard)
 		for q := (record.Query{Shard: of.Shard, Range: s.Archived(), MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}); q.Range.From < q.Range.To; {
-			kept := s.Skipped.Gaps(q.Range)
+			kept := c.epochs(of.Shard).Skips(q.Range).Union(s.Skipped).Gaps(q.Range)
 			if len(kept) == 0 {
 				break
 			}

@@ -407,13 +407,13 @@ func (c *Cluster) noteSegments(m *shardmap.Map) {
 		if c.newest != nil && c.newest.Shards[id].Open().Epoch != s.Open().Epoch {
 			c.departures[id].note(s.Open().Reason, c.Now())
 		}
-		all := slices.DeleteFunc(c.segments[id], func(old shardmap.Segment) bool { return old.Start >= s.Start() })
+		all := slices.DeleteFunc(c.segments[id], func(old shardmap.Segment) bool { return old.PreviousEnd() >= s.Start() })
 		forgotten := len(all)
 		for segment := range s.Backward(shardmap.NoEnd) {
 			all = append(all, segment)
 		}
 		slices.Reverse(all[forgotten:])
-		for len(all) > 1 && all[1].Start <= s.Base() {
+		for len(all) > 1 && all[1].PreviousEnd() <= s.Base() {
 			all = all[1:]
 		}
 		c.segments[id] = all
@@ -465,6 +465,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 			}
 		}
 		for _, segment := range slices.Backward(segments) {
+			c.checker.Leapt(record.ShardID(id), segment.Skip())
 			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
 		}
 		c.checker.Removed(record.ShardID(id), m)

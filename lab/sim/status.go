@@ -58,7 +58,7 @@ func (c *Cluster) CheckProbes() {
 			if !slices.Contains(s.Homes, n.ID()) || s.IsTemporaryHome(n.ID()) {
 				continue
 			}
-			if err := n.lacks(record.ShardID(id), record.Range{From: c.newest.Shards[id].OnDisksFrom(), To: s.Open().Start}); err != nil {
+			if err := n.lacks(record.ShardID(id), record.Range{From: c.newest.Shards[id].OnDisksFrom(), To: s.Open().PreviousEnd()}); err != nil {
 				c.Failf("a node is ready, but %v\n%s", err, c.Describe())
 			}
 		}

@@ -79,7 +79,7 @@ type StreamQuery struct {
 	// Uncommitted has records that the disk holds from beyond their epochs' closed ends. Sizes leaves them out.
 	Uncommitted []record.Stretch
 	// Void has offsets without records. They take no room in the parts of Sizes, since one leap would fill nearly all.
-	Void    record.Ranges
+	Void    Void
 	Removal *record.Removal
 }
 
@@ -112,12 +112,12 @@ func (q *StreamQuery) Counts(stream []byte) bool {
 // SpreadFrom is Spread for any records, of which those from start on count.
 func (q *StreamQuery) SpreadFrom(sizes []uint64, start record.Offset, r record.Range, bytes uint64) {
 	counted := r.Within(q.Range)
-	first, last := q.rank(r.From), q.rank(r.To)
+	first, last := q.Void.rank(r.From), q.Void.rank(r.To)
 	before := func(at record.Offset) uint64 {
 		return uint64(float64(bytes) * float64(at-first) / float64(last-first))
 	}
-	base, width := q.rank(q.Range.From), q.width()
-	for at, to := q.rank(max(counted.From, start)), q.rank(counted.To); at < to; {
+	base, width := q.Void.rank(q.Range.From), q.width()
+	for at, to := q.Void.rank(max(counted.From, start)), q.Void.rank(counted.To); at < to; {
 		part := (at - base) / width
 		end := min(base+(part+1)*width, to)
 		sizes[part] += before(end) - before(at)
@@ -125,29 +125,14 @@ func (q *StreamQuery) SpreadFrom(sizes []uint64, start record.Offset, r record.R
 	}
 }
 
-// rank returns how many offsets below one are not void.
-func (q *StreamQuery) rank(at record.Offset) record.Offset {
-	rank := at
-	for _, void := range q.Void {
-		rank -= min(void.To, at) - min(void.From, at)
-	}
-	return rank
-}
-
 // width returns how many offsets each part of Sizes has, without the void ones.
 func (q *StreamQuery) width() record.Offset {
-	return (q.rank(q.Range.To)-q.rank(q.Range.From))/record.Offset(q.Limit) + 1
+	return (q.Void.rank(q.Range.To)-q.Void.rank(q.Range.From))/record.Offset(q.Limit) + 1
 }
 
 // PartStart returns where a part of Sizes begins. The last parts may lie beyond the range.
 func (q *StreamQuery) PartStart(part int) record.Offset {
-	at := q.Range.From + record.Offset(part)*q.width()
-	for _, void := range q.Void {
-		if from := max(void.From, q.Range.From); from < min(void.To, at) {
-			at += void.To - from
-		}
-	}
-	return at
+	return max(q.Range.From, q.Void.atRank(q.Void.rank(q.Range.From)+record.Offset(part)*q.width()))
 }
 
 // A Floor is the position of the first record of a shard that is still needed.

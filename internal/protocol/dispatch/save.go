@@ -92,7 +92,8 @@ func (d *dispatcher) saveIsDue(now time.Duration) bool {
 	next := d.progress().Next
 	// A writer that found Next below the horizon would have to report a gap.
 	overtaken := d.scanned > next && d.shard.log.Horizon() > next
-	return d.needsRoster() || d.hasNotice() || overtaken || (d.unsaved || d.scanned >= next+longestRescan) && now-d.savedAt >= timing.ProgressGap
+	isLong := d.scanned >= next+longestRescan && d.shard.log.RecordsIn(record.Range{From: next, To: d.scanned}) >= longestRescan
+	return d.needsRoster() || d.hasNotice() || overtaken || (d.unsaved || isLong) && now-d.savedAt >= timing.ProgressGap
 }
 
 // save proposes all that has changed, and reports whether it could.

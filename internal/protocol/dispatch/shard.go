@@ -15,6 +15,8 @@ import (
 type Log interface {
 	watch.Log
 	Epoch() record.Epoch
+	// RecordsIn counts the offsets of a range that were not skipped.
+	RecordsIn(record.Range) uint64
 }
 
 // A Shard has the dispatchers of one shard, while this node writes it. It implements groups.Driver.
@@ -149,5 +151,5 @@ func (s *Shard) beginning(g *api.GroupDefinition) *groups.Change {
 
 // recordsFrom counts the records that have been applied from an offset on.
 func (s *Shard) recordsFrom(offset record.Offset) uint64 {
-	return s.log.Skipped().Gaps(record.Range{From: offset, To: s.log.Applied()}).Count()
+	return s.log.RecordsIn(record.Range{From: offset, To: s.log.Applied()})
 }

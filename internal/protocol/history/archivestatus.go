@@ -32,7 +32,7 @@ func (h *History) ArchiveStatus() *api.ArchiveStatus {
 			status.Bytes, status.Packs = status.Bytes+uint64(v.Bytes+v.Index.Size), status.Packs+uint64(v.Packs)
 		}
 		if backlog := s.unarchived(); s.IsHome() && backlog.From < backlog.To {
-			status.UnarchivedRecords += s.Info().Lost.Gaps(backlog).Count()
+			status.UnarchivedRecords += s.Void(backlog).Gaps(backlog).Count()
 			if since := s.archiver.dueSince; since != 0 {
 				lag = max(lag, h.Now()-since)
 			}

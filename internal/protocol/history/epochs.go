@@ -21,12 +21,21 @@ type EpochIndex struct {
 
 // Applied adds to the index the record at an offset, which is in segment.
 func (s *Shard) Applied(segment shardmap.Segment, offset record.Offset) {
-	x := &s.index
-	if n := len(x.Epochs.Segments); n == 0 || x.Epochs.Segments[n-1].Epoch != segment.Epoch {
-		segment.Start = offset
-		x.Epochs.Add(segment, s.Info().Base())
+	if !s.index.endsIn(segment.Epoch) {
+		segment.Start, segment.Skipped = offset, 0
+		s.index.Epochs.Add(segment, s.Info().Base())
 	}
-	x.End = offset + 1
+	s.index.End = offset + 1
+}
+
+func (x *EpochIndex) endsIn(epoch record.Epoch) bool {
+	n := len(x.Epochs.Segments)
+	return n > 0 && x.Epochs.Segments[n-1].Epoch == epoch
+}
+
+// EndsBefore reports whether the index has only earlier epochs than one.
+func (s *Shard) EndsBefore(epoch record.Epoch) bool {
+	return s.index.Epochs.EndOf(epoch-1) == shardmap.NoEnd
 }
 
 // Index returns the epoch index, for a checkpoint.
@@ -48,7 +57,7 @@ func (s *Shard) OfferIndex(x EpochIndex) {
 func (s *Shard) Reindex(end record.Offset) {
 	var newestFirst []shardmap.Segment
 	for segment, span := range s.backwardWith(s.index, end-1) {
-		if span.From < span.To {
+		if span.From < span.To || segment.Skipped > 0 {
 			newestFirst = append(newestFirst, segment)
 		}
 	}
@@ -84,6 +93,10 @@ func (s *Shard) backwardWith(index EpochIndex, from record.Offset) iter.Seq2[sha
 		}
 		for segment, span := range index.Epochs.Backward(min(from, info.Start()-1)) {
 			span.To = min(span.To, info.Start())
+			if span.From > span.To { // The map has the rest of its skip.
+				segment.Start, segment.Skipped = span.To, span.To-segment.PreviousEnd()
+				span.From = span.To
+			}
 			if !yield(segment, span) {
 				return
 			}
@@ -113,11 +126,11 @@ func (s *Shard) Segment(epoch record.Epoch) shardmap.Segment {
 	return segment
 }
 
-// startAfter returns where the first segment after an epoch begins, if this node can tell.
-func startAfter(info *shardmap.Shard, index EpochIndex, epoch record.Epoch) (record.Offset, bool) {
-	start := info.StartAfter(epoch)
-	if start > info.Start() || start <= info.Base() {
-		return start, true
+// endOf returns where the segments up to an epoch end, if this node can tell.
+func endOf(info *shardmap.Shard, index EpochIndex, epoch record.Epoch) (record.Offset, bool) {
+	end := info.EndOf(epoch)
+	if end > info.Start() || end <= info.Base() {
+		return end, true
 	}
-	return min(start, index.Epochs.StartAfter(epoch)), info.Start() <= index.End
+	return min(end, index.Epochs.EndOf(epoch)), info.Start() <= index.End
 }

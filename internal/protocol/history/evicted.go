@@ -98,7 +98,7 @@ func (s *Shard) sizes(q disk.StreamQuery, done func(parts []sizedPart, ok bool))
 // uncommitted returns the records in a range that the disk holds from beyond their epochs' closed ends, as after its writer crashed.
 func (s *Shard) uncommitted(r record.Range) (found []record.Stretch) {
 	for _, held := range s.all.Disk.HeldFrom(s.ID, 0) {
-		end, known := startAfter(s.Info(), s.index, held.Epoch)
+		end, known := endOf(s.Info(), s.index, held.Epoch)
 		beyond := held.Range.Within(record.Range{From: max(r.From, end), To: r.To})
 		if known && end < r.To && beyond.From < beyond.To {
 			found = append(found, record.Stretch{Epoch: held.Epoch, Range: beyond})

@@ -52,7 +52,7 @@ func (s *Shard) FetchMissing(q record.Query, done func(record.Page, error)) {
 }
 
 // search answers q from memory, the disk or a peer. Unless it fails, the page covers at least one offset. If nothing in q's
-// range matches, it may also cover some of the stretches beyond it. They must follow on from that range, and from each other.
+// range matches, it may also cover some of the stretches beyond it. No record may lie between that range and them, or between two of them.
 func (s *Shard) search(q record.Query, beyond []record.Stretch, done func(record.Page, error)) {
 	if q.Epoch == anyEpoch {
 		s.readEvicted(q, done)

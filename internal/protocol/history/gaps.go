@@ -69,10 +69,9 @@ func (s *Shard) closedGaps(retained record.Range) (gaps []gap, more bool) {
 			}
 			looked++
 			s.all.repair.looks++
-			want := record.Range{From: max(span.From, unknown.From), To: min(span.To, unknown.To)}
-			lacking := s.gapsIn(segment.Epoch, want)
+			lacking := s.gapsIn(segment.Epoch, span.Within(unknown))
 			if len(lacking) == 0 {
-				s.inventory.whole = s.inventory.whole.Add(want)
+				s.inventory.whole = s.inventory.whole.Add(record.Range{From: segment.PreviousEnd(), To: span.To}.Within(unknown))
 			}
 			gaps = append(lacking, gaps...)
 		}

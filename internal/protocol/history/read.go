@@ -36,6 +36,7 @@ func (s *Shard) ReadWhile(q record.Query, wanted func() bool, done func(record.P
 func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.Page, error)) {
 	q.Shard, q.NoHoles = s.ID, !q.Unpurged
 	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.all.PageRecords), min(q.MaxBytes, PageBytes)
+	q = q.Rest(s.firstUsed(q))
 	trimmed := s.trimFor(q) // The node may drop its state during the read, and the trims with it.
 	s.readOn(q, record.Page{Next: s.resume(q)}, false, wanted, func(page record.Page, err error) {
 		if !q.Backward { // That can't go on to the events which came before a later trim, so it must not obey one.
@@ -58,11 +59,7 @@ func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted fun
 		}
 		done(page, err)
 	}
-	within := q.Range
-	if within.To == Unbounded {
-		within.To = s.replica.Progress().Applied
-	}
-	page.Next = s.Info().PastSkipped(page.Next, within, q.Backward)
+	page.Next = s.PastSkipped(page.Next, s.bounded(q.Range), q.Backward)
 	step, err := s.nextStep(q, page)
 	switch {
 	case err != nil:
@@ -95,6 +92,19 @@ func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted fun
 	}
 }
 
+// firstUsed returns where a read begins, beyond any skipped offsets. To pass only those is no progress, and hides no failure.
+func (s *Shard) firstUsed(q record.Query) record.Offset {
+	return s.PastSkipped(q.Start(), s.bounded(q.Range), q.Backward)
+}
+
+// bounded returns a read's range, with an end.
+func (s *Shard) bounded(r record.Range) record.Range {
+	if r.To == Unbounded {
+		r.To = s.replica.Progress().Applied
+	}
+	return r
+}
+
 // maxStretches bounds the epochs that a search passes over in one step.
 const maxStretches = 256
 
@@ -103,7 +113,8 @@ const maxStretches = 256
 func (s *Shard) stretchesAfter(step, q record.Query) (stretches []record.Stretch) {
 	for len(stretches) < maxStretches {
 		var err error
-		if step, err = s.nextStep(q, record.Page{Next: step.End()}); err != nil || step.Range.From >= step.Range.To || step.Epoch == anyEpoch {
+		next := s.PastSkipped(step.End(), s.bounded(q.Range), q.Backward)
+		if step, err = s.nextStep(q, record.Page{Next: next}); err != nil || step.Range.From >= step.Range.To || step.Epoch == anyEpoch {
 			break
 		}
 		stretches = append(stretches, record.Stretch{Epoch: step.Epoch, Range: step.Range})

@@ -158,7 +158,7 @@ type refillStep struct {
 // nextHeld returns the first stretch of committed records that is left and on the disk.
 func (r *refillStep) nextHeld() (held record.Stretch, known bool) {
 	for r.left.From < r.left.To {
-		if past := r.Info().Lost.Reach(r.left.From); past > r.left.From {
+		if past := r.pastVoid(r.left.From); past > r.left.From {
 			r.left.From = past
 			continue
 		}

@@ -122,7 +122,7 @@ func (s *Shard) endAtStub(q record.Query, page record.Page) (record.Page, error)
 // passed over expired events, since only the last of them leaves a stub, so its page must not be given to the reader.
 func (s *Shard) stopsShortOfStub(q record.Query, page record.Page) bool {
 	return q.Filter.Class == record.Stream && !q.Backward && len(page.Entries) == 0 &&
-		q.Start() < page.Next && page.Next < s.Info().Floors().Of([]byte(q.Filter.Name))
+		s.firstUsed(q) < page.Next && page.Next < s.Info().Floors().Of([]byte(q.Filter.Name))
 }
 
 // trimmed returns the error for a read whose records are gone below an offset, at the least.
@@ -182,7 +182,7 @@ func (s *Shard) Removal() *record.Removal {
 		removal.Trims = s.Trims.All()
 	}
 	index := s.index
-	removal.EndOf = func(epoch record.Epoch) (record.Offset, bool) { return startAfter(info, index, epoch) }
+	removal.EndOf = func(epoch record.Epoch) (record.Offset, bool) { return endOf(info, index, epoch) }
 	return removal
 }
 

@@ -83,7 +83,7 @@ func (h *History) planRepair(now time.Duration) {
 		}
 		if gaps, _ := s.gaps(); len(gaps) > 0 {
 			// The gaps are no newer than the record that follows them.
-			next := gaps[len(gaps)-1].To
+			next := s.pastVoid(gaps[len(gaps)-1].To)
 			epoch, _, _ := s.locate(next)
 			age := h.Disk.Age(s.ID, epoch, next)
 			r := &shardRepair{shard: s, gaps: gaps, writtenBy: now - age}

@@ -78,7 +78,7 @@ func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
 	if floor.Offset == 0 {
 		return 0
 	}
-	next, known := startAfter(s.Info(), s.index, floor.Epoch)
+	next, known := endOf(s.Info(), s.index, floor.Epoch)
 	if !known {
 		return 0
 	}
@@ -93,7 +93,7 @@ func (h *History) logExcess(reports []shardmap.Progress, now time.Duration) {
 		from := max(h.Map.Shards[report.Shard].Aged, e.asked[report.Shard])
 		if report.Excess > from {
 			e.asked[report.Shard] = report.Excess
-			e.records += uint64(report.Excess - from)
+			e.records += h.shards[report.Shard].RecordsIn(record.Range{From: from, To: report.Excess})
 		}
 	}
 	if e.records > 0 && now >= e.nextAt {

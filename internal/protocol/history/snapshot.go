@@ -67,7 +67,7 @@ func (s *Shard) snapshotIsAhead() bool { return s.archiver.snapshotNext > s.arch
 // endToRestore returns how far a shard's archive must go to pass for complete. That takes its first record at least.
 func endToRestore(s *shardmap.Shard) record.Offset {
 	end := s.Archived().To
-	if first := s.Lost.Reach(0); end == 0 && s.Committed() > first {
+	if first := s.PastVoid(0); end == 0 && s.Committed() > first {
 		return first + 1
 	}
 	return end

@@ -23,7 +23,7 @@ const (
 )
 
 // archivedEnd returns the first offset after the archived ones that can have a record.
-func (s *Shard) archivedEnd() record.Offset { return s.Info().Lost.Reach(s.Info().Archived().To) }
+func (s *Shard) archivedEnd() record.Offset { return s.pastVoid(s.Info().Archived().To) }
 
 // unarchived returns the committed offsets that follow the archived ones, from the first that has a record.
 func (s *Shard) unarchived() record.Range {
@@ -41,7 +41,7 @@ func (s *Shard) unarchived() record.Range {
 // packedFrom returns how far the disk has the records from an offset on in packs of at least some age.
 func (s *Shard) packedFrom(next record.Offset, age time.Duration) record.Offset {
 	for range packsPerLook {
-		first := s.Info().Lost.Reach(next)
+		first := s.pastVoid(next)
 		epoch, span, known := s.locate(first)
 		p, packed := s.all.Disk.PackWith(s.ID, epoch, first)
 		if !known || !packed || p.Age < age {
@@ -93,7 +93,7 @@ func (s *Shard) upload() {
 }
 
 func (s *Shard) gather(u *upload) {
-	next := s.Info().Lost.Reach(u.span.To)
+	next := s.pastVoid(u.span.To)
 	if next >= u.end || u.bytes >= archivedPackBytes {
 		s.all.archiver.jobs-- // The same job goes on.
 		s.extend(u)

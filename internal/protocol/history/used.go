@@ -153,7 +153,7 @@ func (s *Shard) measure(t *tally, floor record.Offset) {
 	q := disk.StreamQuery{Shard: s.ID, Prefix: t.prefix, Range: record.Range{From: min(floor, next), To: next}, Limit: 2 * samplesPerTally, Removal: s.Hidden()}
 	q.Rough = s.mayCountRoughly()
 	q.RoundUp = t.roundedUp
-	q.Void = s.Info().Lost
+	q.Void = disk.NewVoid(s.Void(record.Range{From: s.Info().Base(), To: next}))
 	t.measuring, t.stale, t.rough = true, false, q.Rough
 	s.all.Sync(func() {
 		_, local := s.splitAtEviction(q)

@@ -36,7 +36,7 @@ func (s *Shard) checked() shardmap.Checked {
 func (s *Shard) uncheckedFrom() record.Offset {
 	strays := s.strayRange()
 	from := max(s.checked().To, strays.From, s.Info().OnDisksFrom())
-	if from = s.Info().Lost.Reach(from); from < strays.To {
+	if from = s.pastVoid(from); from < strays.To {
 		return from
 	}
 	return shardmap.NoEnd
@@ -114,7 +114,7 @@ func (s *Shard) restWholeCheck(failure error) {
 }
 
 func (c *wholeCheck) read() {
-	c.left.From = c.Info().Lost.Reach(max(c.left.From, c.Horizon()))
+	c.left.From = c.pastVoid(max(c.left.From, c.Horizon()))
 	if c.left.From >= c.left.To || c.bytes >= archivedPackBytes {
 		c.finish(nil)
 		return

@@ -29,6 +29,15 @@ func (rs Ranges) Add(r Range) Ranges {
 	return slices.Replace(rs, i, j, r)
 }
 
+// Union returns a new set with the offsets of both.
+func (rs Ranges) Union(others Ranges) Ranges {
+	both := slices.Clone(rs)
+	for _, r := range others {
+		both = both.Add(r)
+	}
+	return both
+}
+
 // Reach returns the first offset at or after from that is not in the set.
 func (rs Ranges) Reach(from Offset) Offset {
 	for _, r := range rs {

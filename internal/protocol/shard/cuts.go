@@ -117,7 +117,7 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			answer.OffsetLead = uint64(s.Info().Lead)
 			answer.HalfRestored = s.set.host.Map.IsBeingRestored()
 			answer.UnsureValues = wireRanges(s.Info().UnsureValues())
-			answer.Void = wireRanges(s.Info().Lost)
+			answer.Void = wireRanges(s.History.Void(record.Range{From: c.horizon, To: c.position}))
 			session.Send(answer)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -63,16 +64,16 @@ func (set *Set) Describe(status *api.NodeStatus) {
 	status.Groups = set.groups.Summaries()
 }
 
-// listedSegments bounds the epochs that a status lists for each shard.
-const listedSegments = 128
+// These bound the epochs that a status lists for each shard, and the skips between them, which take less room.
+const (
+	listedSegments = 128
+	listedSkips    = 1024
+)
 
 func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
 	status.Evicted = uint64(s.Info().Archive.Evicted)
 	status.Shortened, status.PackedBytes = s.Info().Shortened, s.set.host.Disk.PackedBytes(s.ID)
-	for _, leap := range s.Info().Leaps {
-		status.Skipped = append(status.Skipped, &api.Loss{From: uint64(leap.Offsets.From), To: uint64(leap.Offsets.To)})
-	}
 	if s.IsWriter() {
 		status.Serving = s.Serving() && s.HasFollower()
 		for _, id := range s.InSync() {
@@ -82,12 +83,19 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	for _, home := range s.Info().Homes {
 		status.Homes = append(status.Homes, m.Addr(home))
 	}
+	var skipped record.Ranges
+	for _, leap := range s.Info().Leaps {
+		skipped = skipped.Add(leap.Offsets)
+	}
 	for segment := range s.History.Backward(shardmap.NoEnd) {
-		if len(status.Segments) == listedSegments {
+		if len(status.Segments) < listedSegments {
+			status.Segments = append(status.Segments, describeSegment(segment, m))
+		} else if len(skipped) >= listedSkips {
 			break
 		}
-		status.Segments = append(status.Segments, describeSegment(segment, m))
+		skipped = skipped.Add(segment.Skip())
 	}
+	status.Skipped = wireRanges(skipped)
 	slices.Reverse(status.Segments)
 	status.Homes = slices.DeleteFunc(status.Homes, func(addr string) bool { return addr == "" })
 	return status

@@ -80,8 +80,9 @@ func (s *shard) followHead(e record.Entry) {
 }
 
 // forgetUnappliedHeads is for a writer whose epoch has ended. The close may have dropped their events.
-func (s *shard) forgetUnappliedHeads() {
-	maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return !h.known || h.next > s.Applied() })
+func (s *shard) forgetUnappliedHeads(ended record.Epoch) {
+	end := min(s.Applied(), s.Info().EndOf(ended)) // The state may have passed the skip in which they lie.
+	maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return !h.known || h.next > end })
 }
 
 // addHead makes room, if need be, by forgetting the half of the heads that were written longest ago.

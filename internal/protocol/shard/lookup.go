@@ -63,7 +63,7 @@ func (s *shard) hasChangesSince(l *api.Lookup) bool {
 	}
 	since := record.Offset(*l.Since)
 	_, diverges := s.diverges(&l.SinceHistory, l.Since)
-	return !diverges && s.Horizon() <= since && since <= s.Applied() && !s.Diverged(since)
+	return !diverges && s.Horizon() <= s.PastSkipped(since) && since <= s.Applied() && !s.Diverged(since)
 }
 
 // sendChanges completes an answer with the records since the look-up's cursor. If they are

@@ -34,7 +34,7 @@ func (s *shard) noteLosses(now time.Duration) {
 func (s *shard) lostBeforeMs(end record.Offset) int64 {
 	m, marks, now := s.set.host.Map, s.Info().Marks, s.set.host.Now()
 	s.noteLosses(now)
-	end = s.Info().PastSkipped(end, record.Range{}, true) // A leap that follows a loss has no events.
+	end = s.History.PastSkipped(end, record.Range{}, true) // A leap that follows a loss has no events.
 	latest := s.knownLosses.since
 	if i := slices.IndexFunc(marks, func(mark shardmap.Mark) bool { return mark.Offset >= end }); i >= 0 {
 		latest = min(latest, now-(m.Age-m.AgeStep()-marks[i].Age))

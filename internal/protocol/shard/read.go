@@ -101,7 +101,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		q.Range.To = record.Offset(*m.To)
 	}
 	if !m.Backward {
-		q.Range.From = s.Info().PastSkipped(q.Range.From, q.Range, false) // The horizon may have passed a leap that follows the cursor.
+		q.Range.From = s.History.PastSkipped(q.Range.From, q.Range, false) // The horizon may have passed a skip that follows the cursor.
 	}
 	key := s.stubsKeyOf(q)
 	var answerWith func(page record.Page, start record.Offset, err error)

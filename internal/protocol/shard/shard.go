@@ -105,8 +105,8 @@ func (s *shard) Abandon() { s.hub.EndAll(api.Code_MOVED) }
 // Changed implements shardlog.App.
 func (s *shard) Changed() {
 	if s.registry.Leases != nil && s.leasesEpoch != s.Epoch() {
+		s.forgetUnappliedHeads(s.leasesEpoch)
 		s.passOnLeases()
-		s.forgetUnappliedHeads()
 	}
 	s.forgetProposals()
 	if s.registry.Leases == nil && s.Serving() {

@@ -141,5 +141,13 @@ func wireFloors(namespaces record.Floors) (floors []*api.BackupPart_Floor) {
 	return floors
 }
 
-// Skipped implements watch.Log.
-func (s *shard) Skipped() record.Ranges { return s.Info().Skipped }
+// PastSkipped implements watch.Log.
+func (s *shard) PastSkipped(offset record.Offset) record.Offset {
+	return s.History.PastSkipped(offset, record.Range{To: s.Applied()}, false)
+}
+
+// RecordsIn implements dispatch.Log.
+func (s *shard) RecordsIn(r record.Range) uint64 { return s.History.RecordsIn(r) }
+
+// Skip implements shardlog.App.
+func (s *shard) Skip(skipped record.Range) { s.hub.Skip(skipped) }

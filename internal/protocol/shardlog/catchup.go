@@ -19,13 +19,13 @@ func (s *Shard) catchUp() {
 	}
 	s.passSkipped()
 	s.applyWindow()
-	switch behind := max(s.window.start, st.applied) - st.applied; {
+	switch behind := (record.Range{From: st.applied, To: s.window.start}); {
 	case !st.loaded:
 		resume := s.suspend()
 		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
 			s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) { resume(func() { s.loadOwn(c, unusable) }) })
 		})
-	case behind == 0:
+	case behind.From >= behind.To:
 		st.askedPeers, st.unusableFetched, st.unusableFetches = false, nil, 0
 		s.arrive()
 	case !s.mayFetch():
@@ -39,20 +39,35 @@ func (s *Shard) catchUp() {
 // isFarBehind reports whether a peer's checkpoint is probably cheaper than so many records.
 // Repair fetches those in any case, so to replay them would take them across the link twice.
 // A writer has appends waiting, and has as a rule just copied the few records that it lacks.
-func (s *Shard) isFarBehind(records record.Offset) bool {
+func (s *Shard) isFarBehind(behind record.Range) bool {
 	const leastSaving = 8 << 10
+	records := record.Offset(s.Info().Skips(behind).Gaps(behind).Count())
 	dearer := s.writer == nil && int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
 	return dearer || records > record.Offset(s.log.PageRecords)
 }
 
 // passSkipped takes the state past offsets that never had records. That changes nothing in it, so every replica does it for itself.
 func (s *Shard) passSkipped() {
-	st := &s.state
-	end := s.Info().PastUnused(st.applied)
-	if st.loaded && st.applied < end && end <= s.window.start && !s.Info().Fork.Overrules(end, st.forkedIn) {
-		st.applied = end
-		s.History.Reindex(end)
+	st, info := &s.state, s.Info()
+	from, end := st.applied, info.PastUnused(st.applied)
+	if !st.loaded || st.suspended || from == end || end > s.window.start || info.Fork.Overrules(end, st.forkedIn) {
+		return
 	}
+	if shardmap.PastAll(from, info) == end {
+		s.passSkipOf(info.SegmentAt(end - 1))
+		return
+	}
+	st.applied = end
+	s.History.Reindex(end)
+	s.app.Skip(record.Range{From: from, To: end})
+}
+
+// passSkipOf takes the state to the start of a segment, from which only skips between epochs separate it.
+func (s *Shard) passSkipOf(segment shardmap.Segment) {
+	skipped := record.Range{From: s.state.applied, To: segment.Start}
+	s.state.applied = segment.Start
+	s.History.PassSkip(segment)
+	s.app.Skip(skipped)
 }
 
 // suspend stops catching up until resume is called. That runs a step, unless the
@@ -154,11 +169,11 @@ func (s *Shard) replay() {
 				if history.IsRemoved(e) {
 					continue
 				}
-				if s.passPurged(e.Offset, info); e.Offset == s.state.applied {
-					segment, _, known := info.Segment(e.Epoch)
-					if !known { // The map had forgotten it, and the record is from the archive.
-						segment = shardmap.Segment{Epoch: e.Epoch}
-					}
+				segment, _, known := info.Segment(e.Epoch)
+				if !known { // The map had forgotten it, and the record is from the archive.
+					segment = shardmap.Segment{Epoch: e.Epoch}
+				}
+				if s.passPurged(e.Offset, info); s.passSkipBefore(e, segment, info) {
 					s.apply(e, segment)
 				}
 			}
@@ -168,6 +183,22 @@ func (s *Shard) replay() {
 			}
 		})
 	})
+}
+
+// passSkipBefore takes the state up to a record of a segment if only a skip lies between them, and reports whether it is there.
+// Where the map has forgotten the epochs, the record is from the archive, and only the gap's length tells.
+func (s *Shard) passSkipBefore(e record.Entry, segment shardmap.Segment, info *shardmap.Shard) bool {
+	gap := record.Range{From: s.state.applied, To: e.Offset}
+	if gap.From >= gap.To {
+		return gap.From == gap.To
+	}
+	isForgotten := gap.From < info.Start() && info.FitsSkips(gap) && s.History.EndsBefore(e.Epoch)
+	if !isForgotten && shardmap.PastAll(gap.From, info) != gap.To || info.Fork.Overrules(gap.To, s.state.forkedIn) {
+		return false
+	}
+	segment.Start = gap.To
+	s.passSkipOf(segment)
+	return true
 }
 
 // arrive tells the App, once in each epoch, that the state has caught up.

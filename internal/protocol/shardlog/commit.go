@@ -56,6 +56,9 @@ func (s *Shard) advanceCommit(why stamp.Point) {
 		s.stampRecords(why, s.commit, commit)
 		s.commit = commit
 		s.checkInvariants()
+		if s.tail < s.window.end() {
+			s.log.dirty.add(s) // More may be storable now.
+		}
 		s.log.untold.add(s)
 		s.applySoon()
 	}

@@ -33,7 +33,7 @@ func (s *Shard) skipLoss() {
 			s.state.skippedFrom = s.state.applied
 		}
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
-		s.dedup.ForgetProducers(s.Info().PastSkipped(s.state.applied, record.Range{}, true)) // A leap after the loss hides no write.
+		s.dedup.ForgetProducers(s.History.PastSkipped(s.state.applied, record.Range{}, true)) // A leap after the loss hides no write.
 		s.History.Reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		if s.Info().IsUnreached(s.state.forked) {
@@ -55,6 +55,10 @@ func (s *Shard) passPurged(to record.Offset, info *shardmap.Shard) {
 		}
 		if span.To <= st.applied {
 			return
+		}
+		if span.From > st.applied {
+			s.passSkipOf(info.SegmentAt(st.applied))
+			continue
 		}
 		gap := info.Lost.Gaps(record.Range{From: st.applied, To: min(to, st.skippedTo, span.To)})[0]
 		if segment, _, _ := info.Segment(epoch); known {

@@ -61,6 +61,9 @@ func (s *Shard) followPlan() {
 	if s.isAhead() && s.log.Map.Recorded().Shards[s.ID].IsAbandoned() {
 		s.seal(s.segment.Epoch)
 	}
+	if s.Info().IsHalfwayThroughLeap() {
+		s.seal(s.segment.Epoch)
+	}
 }
 
 func (s *Shard) isDraining() bool { return s.handover.drainingSince != 0 }

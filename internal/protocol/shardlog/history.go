@@ -14,7 +14,7 @@ func (s replica) Progress() history.Progress {
 	return history.Progress{IsReplica: s.isReplica, Ready: s.Ready(), Synced: s.synced, Commit: s.commit, Applied: s.state.applied, Serving: s.Serving(), Next: s.Next()}
 }
 
-func (s replica) Recent(q record.Query) record.Page { return s.window.read(q) }
+func (s replica) Recent(q record.Query) record.Page { return s.recent(q) }
 
 func (s replica) SendCheckpoint(from peer.Sender, request peer.Fetch) {
 	s.onCheckpointRequest(from, request)
@@ -23,7 +23,7 @@ func (s replica) SendCheckpoint(from peer.Sender, request peer.Fetch) {
 func (s replica) Report() shardmap.Progress {
 	report, saved := shardmap.Progress{Shard: s.ID}, s.saved()
 	if s.Serving() {
-		report.Commit, report.Indexed = s.commit, saved
+		report.Commit, report.Indexed = s.Info().BeforeSkips(s.commit), saved // A skip alone needs no mark, and moves no floor.
 		for _, f := range s.writer.followers {
 			report.Saved = max(report.Saved, min(saved, f.saved))
 			if !f.idle {

@@ -1,6 +1,10 @@
 package shardlog
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
 
 // The checks here stay on in production. One that fails is a bug, and the node
 // stops: the cluster survives the loss of a node, but not one that answers wrongly.
@@ -11,7 +15,7 @@ import "fmt"
 //
 // and on the writer, for itself and for each follower:
 //
-//	commit <= tail     sent <= tail     follower's synced <= tail
+//	commit <= tail < commit + skip     sent <= tail     follower's synced <= tail
 //
 // A follower can hear of a commit beyond its tail, and any replica can load a
 // checkpoint from beyond it, so applied is not in the first line.
@@ -23,6 +27,7 @@ func (s *Shard) checkInvariants() {
 		return
 	}
 	s.require(s.commit <= s.tail, "a writer commits only what it has stored")
+	s.require(s.tail < s.commit+shardmap.EpochSkip, "a writer stores nothing at the next epoch's offsets")
 	for i := range s.writer.followers {
 		f := &s.writer.followers[i]
 		s.require(f.sent <= s.tail && f.synced <= s.tail, "no follower is ahead of its writer")

@@ -22,6 +22,15 @@ func (s *Shard) hasSealedWriter() bool {
 	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
+// endsWithLoneRecord reports whether a planned epoch will follow a record that no follower had when it answered the seal.
+func (s *Shard) endsWithLoneRecord() bool {
+	r, planned := s.recovery, s.Info().Planned
+	hadIt := func(reply Reply) bool {
+		return reply.From.Node != s.segment.Writer().Node && reply.Held.End() >= r.tail.To
+	}
+	return planned != nil && planned.Skipped > 0 && r.tail.From < r.tail.To && !slices.ContainsFunc(r.answers, hadIt)
+}
+
 // mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
 func mayEndTooEarly(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) bool {
 	if !slices.ContainsFunc(replies, func(r Reply) bool { return r.DoubtedAt != 0 }) {

@@ -115,7 +115,7 @@ func (l *Log) storeAndSend() {
 		if !s.open() {
 			return
 		}
-		if s.tail < s.window.end() {
+		if s.tail < s.storable() {
 			commit.bytes += s.store()
 			commit.tails++
 			l.stored.Push(storedTail{s, s.segment.Epoch, s.tail})
@@ -142,13 +142,27 @@ func (l *Log) finishGroupCommit(commit pendingSync) {
 	}
 }
 
-// store gives the disk the records of the window that it has not been given, and returns their size.
+// storable returns how far the window may go to the disk, and so to the followers. A writer's whole writes must end
+// below the start of the next epoch, which is at least a skip beyond its commit point (shardmap/skips.go).
+func (s *Shard) storable() record.Offset {
+	end := s.commit + shardmap.EpochSkip - 1
+	if s.writer == nil || s.window.end() <= end {
+		return s.window.end()
+	}
+	for end > s.tail && s.window.slot(end-1).record.More() {
+		end--
+	}
+	return end
+}
+
+// store gives the disk the storable records that it has not been given, and returns their size.
 func (s *Shard) store() (bytes int) {
-	records, bytes := s.window.appendRecords(s.log.scratch, s.tail, s.window.end(), math.MaxInt)
+	end := s.storable()
+	records, bytes := s.window.appendRecords(s.log.scratch, s.tail, end, math.MaxInt)
 	if len(records) > 0 {
-		s.stampRecords(stamp.Stored, s.tail, s.window.end())
+		s.stampRecords(stamp.Stored, s.tail, end)
 		s.log.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
-		s.tail = s.window.end()
+		s.tail = end
 	}
 	s.log.keepScratch(records)
 	return bytes

@@ -118,6 +118,7 @@ func (s *Shard) findEpoch(done func()) {
 }
 
 // appliedFrom returns the records that the state has applied from an epoch on, or nil if it has since skipped any.
+// An empty stretch stands for an epoch whose skip is all that the state has passed.
 func (c *checkpoint) appliedFrom(epoch record.Epoch) (applied []record.Stretch) {
 	if c.ForkedIn > epoch {
 		return nil
@@ -125,7 +126,7 @@ func (c *checkpoint) appliedFrom(epoch record.Epoch) (applied []record.Stretch) 
 	for segment, span := range c.Index.Epochs.Backward(c.Next) {
 		if span.To = min(span.To, c.Index.End); segment.Epoch < epoch {
 			break
-		} else if span.From < span.To {
+		} else if span.From < span.To || span.From == span.To && segment.Skipped > 0 {
 			applied = append(applied, record.Stretch{Epoch: segment.Epoch, Range: span})
 		}
 	}

@@ -32,6 +32,9 @@ type Shard struct {
 	sealed record.Epoch
 
 	window window
+	// closed is what was left of the window of the last epoch with records, for readers, until closedTrims trims have passed.
+	closed      window
+	closedTrims int
 	// tail and synced are how much of the open epoch the disk was given and has synced.
 	tail, synced record.Offset
 	// commit is how far the log is known to be committed.
@@ -133,10 +136,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.History.Enter(next)
 	s.isReplica = slices.Contains(next.Replicas, s.log.Self())
 	s.tail, s.synced, s.commit = next.Start, next.Start, next.Start
-	// What is applied from the window must be of the open epoch, so a state that is behind replays instead.
-	if !s.isReplica || s.window.end() != next.Start || s.state.applied < next.Start {
-		s.window = window{start: next.Start}
-	}
+	s.restartWindow()
 	if !s.isReplica {
 		s.dropState()
 	}
@@ -149,6 +149,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 		deposed.interrupt(s.log)
 	}
 	s.failWaiters(s.log.Now())
+	s.passSkipped()
 	s.app.Changed()
 	s.catchUp()
 	early := s.early

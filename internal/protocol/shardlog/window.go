@@ -111,9 +111,32 @@ func (w *window) read(q record.Query) record.Page {
 	return page
 }
 
+// restartWindow begins the window of an epoch that has just opened. The last one's committed records stay
+// at hand for a while, since watchers resume among them, and the disk may have yet to sync them.
+func (s *Shard) restartWindow() {
+	const trims = 2
+	if !s.isReplica {
+		s.closed = window{}
+	} else if s.window.entries.Len() > 0 {
+		s.closed, s.closedTrims = s.window, trims
+	}
+	s.window = window{start: s.segment.Start}
+}
+
+// recent answers a query from memory, as far as it can.
+func (s *Shard) recent(q record.Query) record.Page {
+	if q.Epoch == s.segment.Epoch {
+		return s.window.read(q)
+	}
+	return s.closed.read(q)
+}
+
 func (s *Shard) trimWindow() {
 	if (s.log.sweeps+int(s.ID))%windowSweeps != 0 {
 		return
+	}
+	if s.closedTrims = max(s.closedTrims-1, 0); s.closedTrims == 0 {
+		s.closed = window{}
 	}
 	w := &s.window
 	defer w.detachOld()

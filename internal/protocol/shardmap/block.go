@@ -13,7 +13,7 @@ const blockSegments = 128
 
 // A Block is a run of closed segments that hold records. It is never modified.
 type Block struct {
-	// First and Last are the epochs at its two ends, and Range is the offsets of them all.
+	// First and Last are the epochs at its two ends, and Range is the offsets of them all, with their skips.
 	First, Last record.Epoch
 	Range       record.Range
 	Count       int
@@ -21,22 +21,31 @@ type Block struct {
 	Writers []Segment
 	// Packed has three varints for each segment: how far its epoch is past the one before,
 	// how many offsets it has, and its place in Writers joined with its Reason.
+	// A skip comes before its segment, as three more: 0, how many offsets it has, and skipMark.
 	Packed []byte
 }
 
-const reasonBits = 5
+const (
+	reasonBits = 5
+	// skipMark is a Reason that no segment has.
+	skipMark = 1<<reasonBits - 1
+)
 
-// with returns a block that has one more segment, which begins where b ends.
+// with returns a block that has one more segment, whose skip begins where b ends.
 func (b Block) with(segment Segment, span record.Range) *Block {
 	if b.Count == 0 {
-		b.First, b.Last, b.Range.From = segment.Epoch, segment.Epoch, span.From
+		b.First, b.Last, b.Range.From = segment.Epoch, segment.Epoch, span.From-segment.Skipped
 	}
 	writer := slices.IndexFunc(b.Writers, func(w Segment) bool { return w.Writer() == segment.Writer() })
 	if writer < 0 {
 		writer = len(b.Writers)
 		b.Writers = append(slices.Clip(b.Writers), Segment{Replicas: []Replica{segment.Writer()}, WriterAddr: segment.WriterAddr})
 	}
-	packed := appendNumbers(nil, uint64(segment.Epoch-b.Last), uint64(span.To-span.From), uint64(writer)<<reasonBits|uint64(segment.Reason))
+	var packed []byte
+	if segment.Skipped > 0 {
+		packed = appendNumbers(packed, 0, uint64(segment.Skipped), skipMark)
+	}
+	packed = appendNumbers(packed, uint64(segment.Epoch-b.Last), uint64(span.To-span.From), uint64(writer)<<reasonBits|uint64(segment.Reason))
 	b.Packed = slices.Concat(b.Packed, packed)
 	b.Last, b.Range.To, b.Count = segment.Epoch, span.To, b.Count+1
 	return &b
@@ -104,12 +113,14 @@ func cutNumbers(data []byte, numbers []uint64) (rest []byte, ok bool) {
 type packedSegment struct {
 	epoch           record.Epoch
 	span            record.Range
+	skipped         record.Offset
 	writerAndReason uint64
 }
 
 // unpack appends the block's segments to dst, in order. It stops at any that is malformed.
 func (b *Block) unpack(dst []packedSegment) []packedSegment {
 	epoch, start, rest := b.First, b.Range.From, b.Packed
+	var skipped record.Offset
 	for len(rest) > 0 {
 		var numbers [3]uint64
 		var ok bool
@@ -119,7 +130,13 @@ func (b *Block) unpack(dst []packedSegment) []packedSegment {
 		}
 		end := start + record.Offset(numbers[1])
 		epoch += record.Epoch(numbers[0])
-		dst, start = append(dst, packedSegment{epoch, record.Range{From: start, To: end}, numbers[2]}), end
+		if numbers[2] == skipMark {
+			skipped = end - start
+		} else {
+			dst = append(dst, packedSegment{epoch, record.Range{From: start, To: end}, skipped, numbers[2]})
+			skipped = 0
+		}
+		start = end
 	}
 	return dst
 }

@@ -93,6 +93,8 @@ type Close struct {
 	// WriterSealed says that the writer has answered the seal without having restarted, so Sure is all that it ever committed.
 	// It needs api.ClusterVersionCertain too.
 	WriterSealed bool `cbor:"212,keyasint,omitempty"`
+	// Lone says that only the writer's disk had the last record. It needs api.ClusterVersion4.
+	Lone bool `cbor:"271,keyasint,omitempty"`
 	// Checkpointed has, in order, the records of Epoch and of forgotten later ones that a survivor's checkpoint shows to be committed.
 	// It needs api.ClusterVersionCertain as well.
 	Checkpointed []record.Stretch `cbor:"213,keyasint,omitempty"`
@@ -242,30 +244,33 @@ func (m *Map) close(c Close) {
 		// A takeover must not pass for a handover, after which lease timers follow and no routes are pushed.
 		next := s.PlannedFrom(c.End)
 		next.Reason = c.Reason
+		m.leapToPlanned(c, next, exact)
 		m.openPlanned(Handover{c.Shard, next})
 		return
 	}
 	if !m.canServe(c.Replicas) {
 		return
 	}
-	s, shared := m.edit(c.Shard), c.End
+	s, shared, ended := m.edit(c.Shard), c.End, c.End
 	// A writer needs no epoch store to begin a planned epoch, so no confirmation rules that out.
 	if m.endsOnAGuess(s) && (!c.Confirmed || s.Planned != nil) {
 		last, end := c.Epoch, c.End
 		if s.RebuiltIn == c.Epoch {
 			c = s.keepCheckpointed(c)
 			last, end = s.keepUnsure(c)
+			ended = end
 		}
 		lost := record.Range{From: end, To: m.afterGuess(max(end, c.End))}
 		s.Lost = slices.Clone(s.Lost).Add(lost)
 		shared = min(end, max(c.Sure, open.Start))
 		c.End, c.Epoch = lost.To, max(last+guessedEpochs, record.Epoch(m.Floor))
 	}
-	s.Found, s.Planned = nil, nil
+	s.Found, s.FoundSkips, s.Planned = nil, false, nil
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
 	c.Epoch, c.End = m.skipAll(s, c.Epoch, c.End, exact)
+	skipped := m.skipAfterVoid(open, c.End-ended)
 	s.Add(Segment{
-		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
+		Epoch: c.Epoch + 1, Start: c.End + skipped, Skipped: skipped, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Base())
 }
 

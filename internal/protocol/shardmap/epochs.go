@@ -16,6 +16,8 @@ import (
 // that it applies in an Epochs of its own, the epoch index, which its checkpoints carry.
 // Kafka's leader epoch cache is the same idea. A closed end never changes, so any copy is right.
 //
+// The skip before a segment (skips.go) counts as that segment's, but is no part of its span.
+//
 // A copy of an Epochs is not affected by changes to the original.
 type Epochs struct {
 	// Past has the segments before Segments that hold records, packed into a few bytes each.
@@ -24,12 +26,12 @@ type Epochs struct {
 	Segments []Segment `cbor:"1,keyasint"`
 }
 
-// Start returns where the first segment begins. There must be one.
+// Start returns where the first segment begins, with its skip. There must be one.
 func (e *Epochs) Start() record.Offset {
 	if len(e.Past) > 0 {
 		return e.Past[0].Range.From
 	}
-	return e.Segments[0].Start
+	return e.Segments[0].PreviousEnd()
 }
 
 // RoughBytes returns about how large the segments are when encoded.
@@ -64,15 +66,24 @@ func (e *Epochs) span(i int) record.Range {
 	if i == len(e.Segments)-1 {
 		return record.Range{From: e.Segments[i].Start, To: NoEnd}
 	}
-	return record.Range{From: e.Segments[i].Start, To: e.Segments[i+1].Start}
+	return record.Range{From: e.Segments[i].Start, To: e.Segments[i+1].PreviousEnd()}
 }
 
 // Locate returns the epoch and span of the segment with an offset, unless that is before them all.
+// The span begins above an offset that was skipped.
 func (e *Epochs) Locate(offset record.Offset) (record.Epoch, record.Range, bool) {
 	for segment, span := range e.Backward(offset) {
 		return segment.Epoch, span, true
 	}
 	return 0, record.Range{}, false
+}
+
+// SegmentAt returns the segment with an offset in its span or its skip, or zero if that is before them all.
+func (e *Epochs) SegmentAt(offset record.Offset) Segment {
+	for segment := range e.Backward(offset) {
+		return segment
+	}
+	return Segment{}
 }
 
 // Segment returns an epoch's segment and span, unless it has been pruned.
@@ -88,24 +99,24 @@ func (e *Epochs) Segment(epoch record.Epoch) (Segment, record.Range, bool) {
 	return Segment{}, record.Range{}, false
 }
 
-// StartAfter returns where the first segment after an epoch begins, or NoEnd if there is none.
-func (e *Epochs) StartAfter(epoch record.Epoch) record.Offset {
-	start := NoEnd
+// EndOf returns where the segments up to an epoch end, or NoEnd if none follows them.
+func (e *Epochs) EndOf(epoch record.Epoch) record.Offset {
+	end := NoEnd
 	for segment := range e.downTo(epoch) {
 		if segment.Epoch <= epoch {
 			break
 		}
-		start = segment.Start
+		end = segment.PreviousEnd()
 	}
-	return start
+	return end
 }
 
-// Backward visits the segments that begin at or below an offset, with their offsets, the
+// Backward visits the segments whose skips begin at or below an offset, with their spans, the
 // newest first. Those that are packed have no replica but their writer.
 func (e *Epochs) Backward(from record.Offset) iter.Seq2[Segment, record.Range] {
 	return func(yield func(Segment, record.Range) bool) {
 		for i, segment := range slices.Backward(e.Segments) {
-			if segment.Start <= from && !yield(segment, e.span(i)) {
+			if segment.PreviousEnd() <= from && !yield(segment, e.span(i)) {
 				return
 			}
 		}
@@ -116,11 +127,12 @@ func (e *Epochs) Backward(from record.Offset) iter.Seq2[Segment, record.Range] {
 			unpacked := b.unpack(scratch[:0])
 			for i := len(unpacked) - 1; i >= 0; i-- {
 				p := unpacked[i]
-				if p.span.From > from {
+				if p.span.From-p.skipped > from {
 					continue
 				}
 				segment := b.Writers[p.writerAndReason>>reasonBits]
 				segment.Epoch, segment.Start, segment.Reason = p.epoch, p.span.From, Reason(p.writerAndReason&(1<<reasonBits-1))
+				segment.Skipped = p.skipped
 				if !yield(segment, p.span) {
 					return
 				}
@@ -142,13 +154,18 @@ func (e *Epochs) downTo(epoch record.Epoch) iter.Seq2[Segment, record.Range] {
 const recentSegments = 4
 
 // prune packs the segments that are no longer recent, and drops what holds no retained record.
+// An empty segment leaves its skip to the next, so a shard that is never written takes no more room for its epochs.
 func (e *Epochs) prune(horizon record.Offset) {
 	e.ForgetBelow(horizon)
 	for len(e.Segments) > recentSegments {
-		if span := e.span(0); span.To > max(span.From, horizon) {
-			e.pack(e.Segments[0], span)
-		}
+		oldest, span := e.Segments[0], e.span(0)
 		e.Segments = e.Segments[1:]
+		if span.To > max(span.From, horizon) {
+			e.pack(oldest, span)
+		} else if span.From == span.To && oldest.Skipped > 0 {
+			e.Segments = slices.Clone(e.Segments)
+			e.Segments[0].Skipped += oldest.Skipped
+		}
 	}
 }
 

@@ -56,7 +56,7 @@ func TestPackedSegmentsAnswerAsAPlainListDoes(t *testing.T) {
 				t.Fatalf("offset %d is in epoch %d at %v, want %d at %v", offset, epoch, located, want.Epoch, span)
 			}
 		}
-		if start := s.StartAfter(want.Epoch); start != span.To {
+		if start := s.EndOf(want.Epoch); start != span.To {
 			t.Fatalf("what follows epoch %d starts at %d, want %d", want.Epoch, start, span.To)
 		}
 	}

@@ -82,7 +82,7 @@ type Final struct {
 
 // FinalMarker returns the Finish.ID if the archive has every write that a shard has acknowledged or will, and otherwise 0.
 func (m *Map) FinalMarker(s *Shard) uint64 {
-	if m.Finish.State == Stopped && s.Archive.Final.Ended && s.Lost.Reach(s.Archived().To) >= s.Archive.Final.End {
+	if m.Finish.State == Stopped && s.Archive.Final.Ended && s.PastVoid(s.Archived().To) >= s.Archive.Final.End {
 		return m.Finish.ID
 	}
 	return 0

@@ -95,14 +95,11 @@ func (s *Shard) skip(epoch record.Epoch, end record.Offset) (record.Epoch, recor
 	return epoch + 1, void.To
 }
 
-// PastSkipped returns where a read goes on from an offset: beyond any that were skipped, but within its range.
-func (s *Shard) PastSkipped(next record.Offset, within record.Range, backward bool) record.Offset {
+// BeforeSkipped returns an offset, or the start of the part of Skipped that leads up to it.
+func (s *Shard) BeforeSkipped(next record.Offset) record.Offset {
 	for _, void := range s.Skipped {
-		switch {
-		case backward && void.From < next && next <= void.To:
-			return min(next, max(void.From, within.From))
-		case !backward && void.From <= next && next < void.To:
-			return max(next, min(void.To, within.To))
+		if void.From < next && next <= void.To {
+			return void.From
 		}
 	}
 	return next

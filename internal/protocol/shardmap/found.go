@@ -9,7 +9,7 @@ import (
 
 // The members' disks may have records of epochs that a stale map lacks, and a rebuild keeps them.
 // The ends of those epochs went with the store. But no epoch reaches past a record of a later one,
-// so each is taken to end at the first such record that is left. That is never before its true end,
+// so each is taken to end at the first such record that is left, less the skips between. That is never before its true end,
 // so every committed record that is left keeps its position. It may be after, so all are unsure.
 
 // OpenEpochs returns the open epoch of each shard.
@@ -25,7 +25,8 @@ func (m *Map) WithFound(held [][]record.Stretch) *Map {
 	next := *m
 	next.Shards = slices.Clone(m.Shards)
 	for id, s := range m.Shards {
-		next.edit(record.ShardID(id)).Found = chain(held[id], s.Open().Epoch)
+		shard := next.edit(record.ShardID(id))
+		shard.Found, shard.FoundSkips = chain(held[id], s.Open().Epoch), m.SkipsFromNowOn(s)
 	}
 	return &next
 }
@@ -54,13 +55,15 @@ func chain(held []record.Stretch, first record.Epoch) (found []record.Stretch) {
 // keepCheckpointed adds the forgotten epochs that a checkpoint has, with their true ends. It returns the close for the last of them.
 func (s *Shard) keepCheckpointed(c Close) Close {
 	known := c.Checkpointed
-	if len(known) == 0 || known[0].Range.From > max(c.Sure, s.Open().Start) {
+	if len(known) == 0 || s.foundEnd(c.Epoch, known[0]) > max(c.Sure, s.Open().Start) {
 		return c
 	}
+	end := max(c.Sure, s.Open().Start)
 	for _, k := range known {
 		if k.Epoch > c.Epoch {
-			s.Add(Segment{Epoch: k.Epoch, Start: k.Range.From}, s.Base())
+			s.Add(Segment{Epoch: k.Epoch, Start: k.Range.From, Skipped: k.Range.From - min(end, k.Range.From)}, s.Base())
 		}
+		end = k.Range.To
 	}
 	last := known[len(known)-1]
 	if c.Sure = max(c.Sure, last.Range.To); last.Epoch > c.Epoch {
@@ -69,22 +72,44 @@ func (s *Shard) keepCheckpointed(c Close) Close {
 	return c
 }
 
-// keepUnsure ends the epoch that was open at a rebuild on a guess, and adds those that were found after it.
-// It returns the last epoch that has records, and where they end. What lies between them is lost.
-func (s *Shard) keepUnsure(c Close) (record.Epoch, record.Offset) {
-	epoch, end, sure := c.Epoch, c.End, max(c.Sure, s.Open().Start)
-	if i := slices.IndexFunc(s.Found, func(f record.Stretch) bool { return f.Epoch > epoch }); i >= 0 {
-		end = min(end, max(s.Found[i].Range.From, sure))
+// foundEnd returns the latest at which an epoch can have ended, by a record of it or of a later one.
+func (s *Shard) foundEnd(epoch record.Epoch, later record.Stretch) record.Offset {
+	if !s.FoundSkips {
+		return later.Range.From
 	}
+	return EndBefore(epoch, later.Epoch, later.Range.From)
+}
+
+// foundPart returns the part of a stretch that no later epoch in Found rules out.
+func (s *Shard) foundPart(f record.Stretch) record.Range {
+	for _, later := range s.Found {
+		if later.Epoch > f.Epoch {
+			f.Range.To = min(f.Range.To, s.foundEnd(f.Epoch, later))
+		}
+	}
+	return f.Range
+}
+
+// keepUnsure ends the epoch that was open at a rebuild on a guess, and adds those that were found after it.
+// It returns the last epoch that has records, and where they end. What lies between them is lost, unless it was skipped.
+func (s *Shard) keepUnsure(c Close) (record.Epoch, record.Offset) {
+	epoch, sure := c.Epoch, max(c.Sure, s.Open().Start)
+	end := min(c.End, max(s.foundPart(record.Stretch{Epoch: epoch, Range: record.Range{To: c.End}}).To, sure))
 	s.Lost, s.Unsure = slices.Clone(s.Lost), slices.Clone(s.Unsure).Add(record.Range{From: sure, To: end})
 	for _, f := range s.Found {
-		kept := record.Range{From: max(f.Range.From, end), To: f.Range.To}
+		kept := s.foundPart(f).Within(record.Range{From: end, To: NoEnd})
 		if kept.From >= kept.To {
 			continue
 		}
+		var skipped record.Offset
 		if f.Epoch > epoch {
-			s.Add(Segment{Epoch: f.Epoch, Start: kept.From}, s.Base())
+			if s.foundEnd(epoch, f) == end {
+				skipped = kept.From - end
+			}
+			s.Add(Segment{Epoch: f.Epoch, Start: kept.From, Skipped: skipped}, s.Base())
 		}
+		// The skip is unsure too, so that one loss still ends all that is unsure.
+		kept.From -= skipped
 		s.Lost, s.Unsure = s.Lost.Add(record.Range{From: end, To: kept.From}), s.Unsure.Add(kept)
 		epoch, end = f.Epoch, kept.To
 	}

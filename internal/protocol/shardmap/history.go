@@ -62,8 +62,8 @@ func (m *Map) Diverges(shard record.ShardID, history uint64, cursor record.Offse
 	if g, ok := m.generation(history); ok {
 		// An epoch that is yet to be closed either goes on as it was, or serves nobody.
 		if g >= len(s.Branches) || cursor <= s.Branches[g].From {
-			if leap, inside := s.LeapOver(cursor); inside {
-				return max(leap.Offsets.To, s.Horizon), true
+			if leap, inside := s.leapOverCursor(cursor); inside {
+				return max(s.Skipped.Reach(leap.Offsets.To), s.Horizon), true
 			}
 			return 0, false
 		}

@@ -26,6 +26,8 @@ type Leap struct {
 	TermBegan uint64 `cbor:"6,keyasint"`
 	// Exact says that the writer of Ended is known to have acknowledged nothing beyond the end.
 	Exact bool `cbor:"7,keyasint,omitempty"`
+	// Lone says that the leap is only the skip before a planned epoch, and that no follower had the last record before it.
+	Lone bool `cbor:"8,keyasint,omitempty"`
 }
 
 // leapCycle is three days of the clock's floor. Where the map lacks the offsets' lead (lead.go), that much of the clock goes into
@@ -82,6 +84,36 @@ func (m *Map) skipAll(s *Shard, epoch record.Epoch, end record.Offset, exact boo
 	}
 	s.SkipToEpoch, s.WillLeap = 0, false
 	return last, next
+}
+
+// leapToPlanned makes a leap of the skip before a planned epoch, which must open before the shard can leap in earnest.
+// A forgotten close may have begun that epoch at a lower offset, and given out cursors inside this skip.
+func (m *Map) leapToPlanned(c Close, next Segment, exact bool) {
+	if !m.Shards[c.Shard].WillLeap || next.Skipped == 0 {
+		return
+	}
+	s := m.edit(c.Shard)
+	s.Leaps = append(slices.Clip(s.Leaps), Leap{
+		Ended: c.Epoch, Resumed: next.Epoch, Offsets: next.Skip(), Version: m.Version, Term: m.Term, TermBegan: m.TermBegan,
+		Exact: exact, Lone: c.Lone && !exact,
+	})
+}
+
+// IsHalfwayThroughLeap reports whether the open epoch is such a planned one. It must take no records, since a forgotten one may have had its offsets.
+func (s *Shard) IsHalfwayThroughLeap() bool {
+	return s.WillLeap && len(s.Leaps) > 0 && s.Open().Skipped > 0 && s.Leaps[len(s.Leaps)-1].Offsets.To == s.Open().Start
+}
+
+// leapOverCursor is LeapOver, but also takes the start of a planned epoch that stayed empty after a Lone leap.
+// The writer's last records may have moved that start up to a cursor of a forgotten epoch.
+func (s *Shard) leapOverCursor(cursor record.Offset) (Leap, bool) {
+	for i := 1; i < len(s.Leaps); i++ {
+		first, second := s.Leaps[i-1], s.Leaps[i]
+		if first.Lone && first.Offsets.To == cursor && second.Offsets.From == cursor {
+			return second, true
+		}
+	}
+	return s.LeapOver(cursor)
 }
 
 // partEpochs has a new history's shards go on in epochs that its parent won't reach. A disk

@@ -13,7 +13,8 @@ import (
 // A Recall gives the map back the epochs just before its first. It needs api.ClusterVersionCertain.
 type Recall struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
-	// Epochs has a stretch for each, in order and without gaps.
+	// Epochs has a stretch for each, in order. The offsets between two were skipped, which needs api.ClusterVersion4.
+	// A first one that is empty only says where a skip begins.
 	Epochs []record.Stretch `cbor:"2,keyasint"`
 }
 
@@ -36,7 +37,7 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 	from = max(from, s.contestedTo(older))
 	// Skipped offsets have an epoch of their own, which no disk tells. The one before next has no records there either.
 	passSkipped := func(next record.Epoch) {
-		if start := s.PastSkipped(end, record.Range{From: from}, true); start < end {
+		if start := max(s.BeforeSkipped(end), from); start < end {
 			epochs, end = append(epochs, record.Stretch{Epoch: next - 1, Range: record.Range{From: start, To: end}}), start
 		}
 	}
@@ -44,6 +45,15 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 	for _, f := range slices.Backward(chain(older, 0)) {
 		if len(s.Lost.Gaps(record.Range{From: f.Range.From, To: end})) == 0 {
 			continue
+		}
+		// A skip needs a stretch after it.
+		mayPassSkips := len(epochs) > 0 || s.Lost.Has(end-1)
+		if mayPassSkips && areSkips(s.Lost.Gaps(record.Range{From: f.Range.From, To: end})) {
+			continue // The epoch has no record left but stranded ones.
+		}
+		kept := copies[f.Epoch][Copies-1].End()
+		if gap := (record.Range{From: kept, To: end}); mayPassSkips && kept > from && areSkips(s.Lost.Gaps(gap)) {
+			epochs, end = s.passGap(epochs, f.Epoch, gap)
 		}
 		// Nobody reads a lost offset, so any epoch may have it, and none needs a record there.
 		whole := copies[f.Epoch][Copies-1]
@@ -61,8 +71,33 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 		}
 		passSkipped(f.Epoch)
 	}
+	if len(epochs) > 0 && s.FitsSkips(record.Range{From: from, To: end}) {
+		epochs = append(epochs, record.Stretch{Range: record.Range{From: from, To: from}})
+	}
 	slices.Reverse(epochs)
 	return epochs
+}
+
+// passGap takes a gap after an epoch's records that has only skips and losses, and the later stretches, the newest first.
+// It adds one for each loss, which must not pass for a skip, and returns where the epoch ends.
+func (s *Shard) passGap(later []record.Stretch, epoch record.Epoch, gap record.Range) (_ []record.Stretch, end record.Offset) {
+	var between []record.Stretch
+	end = gap.From
+	for _, void := range s.Lost {
+		for _, lost := range s.Skipped.Gaps(void.Within(gap)) {
+			skips := s.Lost.Gaps(record.Range{From: gap.From, To: lost.From}).Count() / EpochSkip
+			switch {
+			case skips == 0:
+				end = lost.To
+			case lost.To == gap.To && len(later) > 0:
+				later[len(later)-1].Range.From = lost.From
+			default:
+				between = append(between, record.Stretch{Epoch: epoch + record.Epoch(skips), Range: lost})
+			}
+		}
+	}
+	slices.Reverse(between)
+	return append(later, between...), end
 }
 
 // contestedTo returns the end of the unsure offsets at which the disks have records of two epochs. The later may be another history's.
@@ -92,8 +127,12 @@ func (m *Map) recall(r Recall) {
 		return
 	}
 	var recalled Epochs
+	end := r.Epochs[0].Range.From
 	for _, e := range r.Epochs {
-		recalled.pack(Segment{Epoch: e.Epoch}, e.Range)
+		if e.Range.From < e.Range.To {
+			recalled.pack(Segment{Epoch: e.Epoch, Skipped: e.Range.From - end}, e.Range)
+		}
+		end = e.Range.To
 	}
 	s := m.edit(r.Shard)
 	s.Past = slices.Concat(recalled.Past, s.Past)

@@ -11,7 +11,7 @@ func (s *Shard) RemakeFrom() record.Offset { return max(s.Horizon, s.TrimsFrom, 
 
 // ForgottenTo returns where the offsets end that can't be read for want of their epochs. The archive needs none.
 func (s *Shard) ForgottenTo() record.Offset {
-	if s.Archive.Evicted > 0 && s.Start() <= s.Lost.Reach(s.Archive.Evicted) {
+	if s.Archive.Evicted > 0 && s.Start() <= s.PastVoid(s.Archive.Evicted) {
 		return 0
 	}
 	return s.Start()

@@ -49,11 +49,5 @@ func (m *Map) inheritUnsure(l Loss) {
 
 // PastUnused returns the first offset from one on that may have had a record.
 func (s *Shard) PastUnused(offset record.Offset) record.Offset {
-	for {
-		next := s.Inherited.Reach(s.Skipped.Reach(offset))
-		if next == offset {
-			return offset
-		}
-		offset = next
-	}
+	return PastAll(offset, s, s.Skipped, s.Inherited)
 }

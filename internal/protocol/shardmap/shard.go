@@ -107,6 +107,8 @@ type Shard struct {
 	RebuiltIn record.Epoch `cbor:"31,keyasint,omitempty"`
 	// Found is what the members' disks then held of that epoch and later ones, until it is closed. See found.go.
 	Found []record.Stretch `cbor:"34,keyasint,omitempty"`
+	// FoundSkips says that each of those epochs began with a skip. It needs api.ClusterVersion4.
+	FoundSkips bool `cbor:"271,keyasint,omitempty"`
 	// Unsure is the records of such epochs that were not known to be committed. They may have been
 	// acknowledged, so they are kept. Or a forgotten close dropped them, and other writes had their offsets.
 	Unsure record.Ranges `cbor:"32,keyasint,omitempty"`
@@ -138,11 +140,7 @@ func (s *Shard) HasLoss(r record.Range) bool {
 
 // LostOrUnsure returns both kinds of offset as one set. A loss follows each range that is unsure.
 func (s *Shard) LostOrUnsure() record.Ranges {
-	both := slices.Clone(s.Lost)
-	for _, r := range s.Unsure {
-		both = both.Add(r)
-	}
-	return both
+	return s.Lost.Union(s.Unsure)
 }
 
 // UnsureValues has the offset before the revision of each value that an unsure record wrote, here or before a restore.

@@ -36,8 +36,8 @@ type Log interface {
 	// Purged is the offset below which the records of trims take effect on the disks.
 	Purged() record.Offset
 	Diverged(cursor record.Offset) bool
-	// Skipped returns the offsets that never had records.
-	Skipped() record.Ranges
+	// PastSkipped returns the first offset from one on that may have had a record, or Applied if that is lower.
+	PastSkipped(record.Offset) record.Offset
 	// Snapshot returns the state that a filter picks, at Applied.
 	Snapshot(record.Filter) Snapshot
 	// ExpiryHeldFor says why that may list instances that are dead, or is empty.
@@ -125,6 +125,15 @@ func (h *Hub) Match(e record.Entry) {
 	}
 	if byName != record.State {
 		find(record.All, nil)
+	}
+}
+
+// Skip takes the live subscriptions past offsets that never had records.
+func (h *Hub) Skip(skipped record.Range) {
+	h.Publish()
+	h.live.next = skipped.To
+	if covered := &h.touched.covered; covered.To == skipped.From {
+		covered.To = skipped.To
 	}
 }
 

@@ -93,7 +93,7 @@ func TestAChangeGoesToEveryPrefixOfItsServiceAndNoOther(t *testing.T) {
 	}
 }
 
-func (l *slowLog) Skipped() record.Ranges { return nil }
+func (l *slowLog) PastSkipped(offset record.Offset) record.Offset { return offset }
 
 func (l *slowLog) Diverged(record.Offset) bool { return false }
 

@@ -61,7 +61,7 @@ func (s *Subscription) firstDoubt() (from record.Offset, namespace string) {
 		if s.excused != nil {
 			sure = max(sure, s.excused.Floors.Of([]byte(f.Prefix)))
 		}
-		sure = s.hub.log.Skipped().Reach(sure) // A floor that has passed only a leap has taken nothing.
+		sure = s.hub.log.PastSkipped(sure) // A floor that has passed only a skip has taken nothing.
 		if sure < min(f.Offset, from) {
 			from, namespace = sure, f.Prefix
 		}

@@ -97,7 +97,7 @@ func (s *Subscription) Start(from *uint64) {
 		s.sendSubset(true)
 	case from != nil && s.hasState() && h.log.Diverged(record.Offset(*from)):
 		s.resync(s.next)
-	case from != nil && record.Offset(*from) < s.next && h.skipUnmatched(s.filter, record.Offset(*from)) < s.next:
+	case from != nil && h.log.PastSkipped(record.Offset(*from)) < s.next && h.skipUnmatched(s.filter, record.Offset(*from)) < s.next:
 		s.next = h.skipUnmatched(s.filter, record.Offset(*from))
 		s.Mark()
 		h.watches.schedule(s)

@@ -84,7 +84,7 @@ func (f Folder) hasLostState(era shardmap.EraID, of history.ArchivedShard) bool 
 	if s == nil || s.Shard.Fork == of.Fork {
 		return false
 	}
-	return slices.ContainsFunc(s.Shard.Lost.Gaps(record.Range{To: min(s.State.Next, of.Fork.At)}), of.Lost.Overlaps)
+	return slices.ContainsFunc(s.Shard.Void().Gaps(record.Range{To: min(s.State.Next, of.Fork.At)}), of.Lost.Overlaps)
 }
 
 // awaitsState reports whether the shard has yet to save, in the present era, a state that has come as far as an earlier era's.
@@ -165,7 +165,7 @@ func (c *collection) addsNothing(o shardmap.Object) (bool, error) {
 	if o.Range.To <= c.of.Horizon {
 		return true, nil
 	}
-	entries, err := c.Entries(c.of, o)
+	entries, _, err := c.Entries(c.of, o)
 	if isDamage(err) {
 		return !isForeign(c.of, o), nil
 	}
@@ -254,7 +254,7 @@ func (r Remains) reachesSnapshotOf(era shardmap.EraID) bool {
 	for _, o := range r.Packs {
 		end = max(end, o.Range.To)
 	}
-	return slices.ContainsFunc(r.Snapshots, func(o shardmap.Object) bool { return o.Era == era && o.Range.To <= r.Snapshot.Shard.Lost.Reach(end) })
+	return slices.ContainsFunc(r.Snapshots, func(o shardmap.Object) bool { return o.Era == era && o.Range.To <= r.Snapshot.Shard.PastVoid(end) })
 }
 
 // Discard deletes them.

@@ -196,13 +196,14 @@ func (a *Archive) readPack(of history.ArchivedShard, o shardmap.Object, q record
 	return page, blame(err, of, shardmap.Volume{}, o, packKind)
 }
 
-// readEpochs is Pack.Read across the pack's stretches, as far as they follow on.
+// readEpochs is Pack.Read across the pack's stretches. The offsets of its range that none has were skipped, or are lost.
 func readEpochs(p *pack.Pack, q record.Query, page *record.Page) error {
 	for !page.Full(q) && page.Next != q.End() {
 		next := page.Next
 		i := slices.IndexFunc(p.Stretches, func(s record.Stretch) bool { return has(s.Range, q.Rest(next).First()) })
 		if i < 0 {
-			break
+			page.Next = nextStretch(p.Stretches, q.Rest(next))
+			continue
 		}
 		q.Epoch = p.Stretches[i].Epoch
 		if err := p.Read(q, page); err != nil {
@@ -215,4 +216,17 @@ func readEpochs(p *pack.Pack, q record.Query, page *record.Page) error {
 		return errOtherContents
 	}
 	return nil
+}
+
+// nextStretch returns where a query that begins outside all stretches meets the first of them, or its end.
+func nextStretch(stretches []record.Stretch, q record.Query) record.Offset {
+	next := q.End()
+	for _, s := range stretches {
+		if part := s.Range.Within(q.Range); part.From < part.To && q.Backward {
+			next = max(next, part.To)
+		} else if part.From < part.To {
+			next = min(next, part.From)
+		}
+	}
+	return next
 }

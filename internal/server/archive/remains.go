@@ -125,11 +125,17 @@ func (a *Archive) SoundSnapshot(of history.ArchivedShard, o shardmap.Object) (*S
 	return s, err
 }
 
-// Entries returns all the records of one of those packs. It fails with a history.ArchiveDamage if it never can.
-func (a *Archive) Entries(of history.ArchivedShard, o shardmap.Object) ([]record.Entry, error) {
+// Entries returns all the records of one of those packs, and the offsets of its range that were skipped or lost before
+// the upload. It fails with a history.ArchiveDamage if it never can.
+func (a *Archive) Entries(of history.ArchivedShard, o shardmap.Object) (_ []record.Entry, void record.Ranges, _ error) {
 	p, err := a.downloadPack(of, o)
 	if err != nil {
-		return nil, blame(err, of, shardmap.Volume{}, o, packKind)
+		return nil, nil, blame(err, of, shardmap.Volume{}, o, packKind)
 	}
-	return p.opened.Entries()
+	var used record.Ranges
+	for _, s := range p.opened.Stretches {
+		used = used.Add(s.Range)
+	}
+	entries, err := p.opened.Entries()
+	return entries, used.Gaps(o.Range), err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 	"github.com/harborline/tideline/internal/server/storage/pack"
 )
@@ -300,7 +301,7 @@ func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor d
 	for _, s := range c.records.packs.lacking(shard, unionOf(spans)) {
 		// A pack has each offset once, and a closed epoch's last records may have the next one's offsets.
 		// Nor does it span a hole: Sizes would take the records that later fill it for a second copy of the pack's own.
-		if n := len(c.stretches); n > 0 && s.Range.From != c.stretches[n-1].Range.To && !c.finish(shard, floor) {
+		if n := len(c.stretches); n > 0 && !startOf(s).follows(endOf(c.stretches[n-1])) && !c.finish(shard, floor) {
 			return false
 		}
 		q := record.Query{Shard: shard, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: int(min(gatherPageBytes, c.packBytes))}.In(s)
@@ -318,6 +319,14 @@ func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor d
 		}
 	}
 	return len(c.entries) == 0 || c.finish(shard, floor)
+}
+
+func startOf(s record.Stretch) position { return position{s.Epoch, s.Range.From} }
+func endOf(s record.Stretch) position   { return position{s.Epoch, s.Range.To} }
+
+// follows reports whether no record can lie between an end and p: they meet, or only the skips of their epochs part them.
+func (p position) follows(end position) bool {
+	return p.epoch >= end.epoch && (p.offset == end.offset || shardmap.EndBefore(end.epoch, p.epoch, p.offset) == end.offset)
 }
 
 // add puts a page in the cut. While its records are in the processor's cache, it sees whether any must be left out.
@@ -401,11 +410,11 @@ func weightOf(entries []record.Entry) (bytes int64) {
 func (c *cutter) absorb(shard record.ShardID, floor disk.Floor, removal *record.Removal) (absorbed []packInfo) {
 	packs, small, end := c.records.packs, c.passBytes/smallShare, c.stretches[len(c.stretches)-1].Range.To
 	for c.bytes = weightOf(c.entries); c.bytes < c.packBytes; {
-		start := position{c.stretches[0].Epoch, c.stretches[0].Range.From}
+		start := startOf(c.stretches[0])
 		before, ok := packs.before(shard, start)
 		size := int64(before.recordBytes)
 		crossed := func(f record.Floor) bool { return before.first.offset < f.Offset && f.Offset < end }
-		if !ok || before.damaged || before.end.offset != start.offset || before.end.epoch > start.epoch ||
+		if !ok || before.damaged || !start.follows(before.end) ||
 			size >= small || size > max(2*c.bytes, small/32) || end-before.first.offset > maxPackOffsets ||
 			floor.Above(before.first.epoch, before.first.offset+1) || slices.ContainsFunc(removal.Floors, crossed) {
 			break

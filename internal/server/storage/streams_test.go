@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // Repair brings records that are older than some which the disk has packed already.
@@ -32,5 +33,19 @@ func TestRecordsThatFillAHoleInAPackAreMeasured(t *testing.T) {
 				done()
 			})
 		})
+	}
+}
+
+func TestOnePackHoldsTheRecordsOfManyEpochs(t *testing.T) {
+	m := newMachine(t, withPacks)
+	for i := range record.Offset(6) {
+		first := i * (1 + shardmap.EpochSkip)
+		m.store.Append(record.Run{Epoch: record.Epoch(1 + i), First: first, Records: []record.Record{eventAt(first)}})
+		if m.await(m.store.Sync); i%2 == 1 {
+			m.awaitPacks()
+		}
+	}
+	if p, _ := m.store.PackWith(0, 1, 0); len(p.Stretches) != 6 {
+		t.Errorf("the first pack has %v", p.Stretches)
 	}
 }

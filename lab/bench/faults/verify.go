@@ -99,7 +99,7 @@ func (in *Injector) count(nodes []*localcluster.Node, shards []*census, dir func
 type census struct {
 	*api.ShardStatus
 
-	// offsets has the retained ones, without those that leaps have skipped.
+	// offsets has the retained ones, without those that were skipped.
 	offsets record.Ranges
 
 	mu      sync.Mutex

@@ -154,7 +154,7 @@ func (l *ledger) before(shard record.ShardID, offset record.Offset) *entry {
 // Leapt notes that a map skips some offsets, of which none may be committed.
 func (c *Checker) Leapt(shard record.ShardID, r record.Range) {
 	s := &c.ledger.shards[shard]
-	if c.Waived() || s.leaps.Reach(r.From) >= r.To {
+	if r.From = s.leaps.Reach(r.From); c.Waived() || r.From >= r.To {
 		return
 	}
 	if r.From < s.end {

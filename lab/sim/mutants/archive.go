@@ -49,7 +49,7 @@ var ofArchive = []Mutant{
 		{"protocol/shardmap/finish.go", "len(m.YetToStop()) == 0", "true"},
 	}},
 	{"A6c", "a final marker is uploaded before the last writes", []Edit{
-		{"protocol/shardmap/finish.go", " && s.Lost.Reach(s.Archived().To) >= s.Archive.Final.End", ""},
+		{"protocol/shardmap/finish.go", " && s.PastVoid(s.Archived().To) >= s.Archive.Final.End", ""},
 	}},
 	{"A6d", "one node's word is enough to resume writes", []Edit{
 		{"server/archive/finish.go", "voided[finish] > 1", "voided[finish] > 0"},

@@ -223,7 +223,7 @@ var All = append([]Mutant{
 		{"protocol/history/packs.go", "s.Range.Within(l.Range) == s.Range", "s.Range.From >= l.Range.From"},
 	}},
 	{"3x", "a writer keeps a head whose event the close has dropped", []Edit{
-		{"protocol/shard/head.go", "!h.known || h.next > s.Applied()", "!h.known"},
+		{"protocol/shard/head.go", "!h.known || h.next > end", "!h.known || h.next > max(end, s.Applied())"},
 	}},
 	{"3y", "a replica keeps its heads when it skips to a checkpoint", []Edit{
 		{"protocol/shard/machines.go", "s.heads = nil", ""},
@@ -559,6 +559,16 @@ var All = append([]Mutant{
 	}},
 	{"23vl", "a leap ignores the lead over the clock", []Edit{
 		{"protocol/shardmap/leaps.go", "c.LeapTo + s.Lead", "c.LeapTo"},
+	}},
+	{"23vk", "an epoch begins where the last one ended", []Edit{
+		{"protocol/shardmap/skips.go", "\treturn EpochSkip\n", "\treturn 0\n"},
+	}},
+	{"23vb", "a writer stores any number of uncommitted records", []Edit{
+		{"protocol/shardlog/replicate.go", "s.writer == nil || s.window.end() <= end", "true"},
+		{"protocol/shardlog/invariants.go", "s.tail < s.commit+shardmap.EpochSkip", "shardmap.EpochSkip > 0"},
+	}},
+	{"23vp", "the skip before a planned epoch is no part of a leap", []Edit{
+		{"protocol/shardmap/leaps.go", "first.Lone && ", "false && "},
 	}},
 	{"23w", "a disk of the parent brings its checkpoints to a moved cluster", []Edit{
 		{"protocol/shardlog/reclaim.go", "!indexed || !known", "true || !indexed || !known"},

@@ -107,6 +107,11 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	if random.IntN(5) == 0 && config.MaxBytes == 0 {
 		config.ArchiveAfter, config.Local = pick(random, 50*time.Millisecond, 300*time.Millisecond), pick(random, 0, time.Millisecond, time.Millisecond, time.Second)
 	}
+	// Only epochs that don't skip have records at the same offsets, and an upgraded cluster keeps those.
+	// An archive can't be checked after a recovery until the upgrade is finished.
+	if random.IntN(4) == 0 && config.ArchiveAfter == 0 {
+		config.Tuning.NewestVersion = api.ClusterVersionCertain
+	}
 	return config
 }
 

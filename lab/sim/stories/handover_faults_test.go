@@ -173,7 +173,7 @@ func TestTheSecondReplicaOfAForgottenHandoverIsNotRemoved(t *testing.T) {
 func TestDamageToAForgottenHandoverIsRemembered(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	_, standIn := s.forgetHandover("acknowledged")
-	standIn.Disk.DamageRun(0, s.Epoch(0)+1, 0)
+	standIn.Disk.DamageRun(0, s.Epoch(0)+1, s.Map().Shards[0].PlannedFrom(0).Start)
 	standIn.Disk.Scrub()
 	standIn.Start()
 	s.Run(3 * time.Second)

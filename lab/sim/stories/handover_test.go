@@ -100,7 +100,7 @@ func TestARecoveryFindsAHandoverThatEveryNodeHasForgotten(t *testing.T) {
 	}
 	s.untilClosed(epoch + 1)
 	found, span, _ := s.Map().Shards[0].Segment(epoch + 1)
-	s.expect(slices.Equal(found.Replicas, planned.Replicas) && span.From == 1 && span.To == 2, "the epoch is %v, over %v", found, span)
+	s.expect(slices.Equal(found.Replicas, planned.Replicas) && found.PreviousEnd() == 1 && span.To == span.From+1, "the epoch is %v, over %v", found, span)
 	s.expectList(s.client.Read(orders), "before", "after")
 }
 

@@ -151,7 +151,7 @@ func TestAReleaseIsTakenBackIfAHomeLosesTheRecords(t *testing.T) {
 	s.Run(10 * time.Second)
 	standIn.Volume.PutsOffDrops = false
 	s.Run(5 * time.Second)
-	s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
+	s.expect(standIn.Disk.Intact(0, epoch).Count() == 5, "the stand-in has dropped a third copy")
 
 	repair.Discard()
 	s.until(func() bool { return s.tail(standIn, epoch) == 0 })
@@ -206,7 +206,7 @@ func pauseAStandInThatHasAsked(t *testing.T, asksAgain bool) {
 		answers.Release()
 	}
 	s.Run(5 * time.Second)
-	s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
+	s.expect(standIn.Disk.Intact(0, epoch).Count() == 5, "the stand-in has dropped a third copy")
 }
 
 // A new boot has a new clock, on which the time of an old question may look recent.
@@ -232,6 +232,6 @@ func TestAStandInThatHasRestartedDoesNotActOnOldAnswers(t *testing.T) {
 			s.Deliver(m)
 		}
 		s.Run(5 * time.Second)
-		s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
+		s.expect(standIn.Disk.Intact(0, epoch).Count() == 5, "the stand-in has dropped a third copy")
 	}
 }

@@ -2,10 +2,12 @@ package stories
 
 import (
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -100,7 +102,7 @@ func TestLosingEveryCheckpointOfForgottenEpochsIsReportedAsALoss(t *testing.T) {
 	s := begin(t, sim.Config{})
 	events := s.closeEpochs(8)
 	s.untilEpochsForgotten()
-	kept := events[s.Map().Shards[0].Start():]
+	kept := events[s.forgottenRecords():]
 	s.WaiveLost()
 	s.loseLastForgottenRecord()
 	for _, n := range s.Nodes {
@@ -130,7 +132,7 @@ func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
 	absent.Crash()
 	events = append(events, s.closeEpochs(8)...)
 	s.untilEpochsForgotten()
-	kept := slices.Concat(events[:1], events[s.Map().Shards[0].Start():])
+	kept := slices.Concat(events[:1], events[s.forgottenRecords():])
 	s.WaiveLost()
 	s.loseLastForgottenRecord()
 	for _, n := range []*sim.Node{writer, a} {
@@ -164,7 +166,7 @@ func TestAMapThatStillHasTheEpochsSavesTheirRecordsWhenCheckpointsAreLost(t *tes
 			}
 			events = append(events, s.closeEpochs(8)...)
 			s.untilEpochsForgotten()
-			start := s.Map().Shards[0].Start()
+			start, forgotten := s.Map().Shards[0].Start(), s.forgottenRecords()
 			s.WaiveLost()
 			s.crashWithoutLastForgottenRecord()
 			for _, n := range damaged {
@@ -177,7 +179,7 @@ func TestAMapThatStillHasTheEpochsSavesTheirRecordsWhenCheckpointsAreLost(t *tes
 			s.acceptLoss()
 			s.Settle()
 			entries, _ := s.surviving(orders)
-			s.expectList(payloads(entries), slices.Concat(events[:start-1], events[start:])...)
+			s.expectList(payloads(entries), slices.Concat(events[:forgotten-1], events[forgotten:])...)
 			s.expect(s.Map().Shards[0].Lost.Has(start-1), "no loss stands for the damaged record")
 		})
 	}
@@ -258,4 +260,13 @@ func TestARetryLearnsTheWriterOfAForgottenEpoch(t *testing.T) {
 	s.untilEpochsForgotten()
 	again := s.Dial(s.Writer(0)).Send(request).Wait()
 	s.expect(again.Epoch == first.Epoch && again.Writer == first.Writer && again.WriterBoot == first.WriterBoot, "got %v, and then %v", first, again)
+}
+
+// forgottenRecords counts the records whose epochs the map has forgotten.
+func (s *story) forgottenRecords() int { return s.recordsBelow(s.Map().Shards[0].Start()) }
+
+func (s *story) recordsInClosedEpochs() int { return s.recordsBelow(s.Map().Shards[0].Open().Start) }
+
+func (s *story) recordsBelow(offset record.Offset) int {
+	return sort.Search(len(s.Log(0)), func(i int) bool { return s.Log(0)[i].Offset >= offset })
 }

@@ -104,9 +104,9 @@ func TestADeletedStreamIsHiddenAtOnceAndLeavesEveryDisk(t *testing.T) {
 	s.save("secret")
 	away.Crash()
 	s.until(func() bool { return !slices.Contains(s.Replicas(0), away) })
-	s.save("also on a stand-in")
+	last := s.client.Append(orders, "also on a stand-in").Must().Response
 	s.expectError(s.client.Delete(orders, new(uint64(1))), clientcore.ErrConflict)
-	s.client.Delete(orders, new(uint64(2))).Must()
+	s.client.Delete(orders, new(last.Offset+1)).Must()
 
 	s.expectList(s.client.Streams(0, ""))
 	s.expectList(s.client.Read(orders))

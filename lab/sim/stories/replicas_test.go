@@ -159,7 +159,7 @@ func TestALateAckFromAnEarlierBootIsHonouredByRecovery(t *testing.T) {
 }
 
 func TestALateAckSaysNothingOfALaterEpoch(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutSkips(sim.Config{}))
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -175,9 +176,9 @@ func TestRecordsPastTheEndAreNeverRead(t *testing.T) {
 	writer.Crash()
 	held.Discard()
 	offset := s.client.Append(orders, "kept").Must().Response.Offset
-	s.expect(offset == 0, "the next epoch began at %d", offset)
+	s.expect(offset == shardmap.EpochSkip, "the next epoch began at %d", offset)
 
-	// The old writer comes back with another record at that offset, and writes again.
+	// The old writer comes back with a record among the skipped offsets, and writes again.
 	s.end("kept")
 	s.expect(s.Writer(0) == writer && s.tail(writer, epoch) == 1, "the dropped record is not on the writer's disk")
 }
@@ -197,7 +198,7 @@ func TestQuickFailoversThroughEmptyEpochsLoseNothing(t *testing.T) {
 		s.Writer(0).Restart()
 		s.untilClosed(epoch)
 	}
-	s.expect(s.Epoch(0) >= first+5 && s.Map().Shards[0].Open().Start == 1, "the epochs were not empty")
+	s.expect(s.Epoch(0) >= first+5 && s.recordsInClosedEpochs() == 1, "the epochs were not empty")
 	s.end("acknowledged")
 }
 
@@ -215,7 +216,7 @@ func TestWritersThatStayDeadUntilTheirEmptyEpochsCloseLoseNothing(t *testing.T) 
 		// Killing a second voter any sooner would be rule 8's wait.
 		s.until(func() bool { return writer.Status().Ready })
 	}
-	s.expect(s.Map().Shards[0].Open().Start == 1, "the epochs were not empty")
+	s.expect(s.recordsInClosedEpochs() == 1, "the epochs were not empty")
 	s.end("acknowledged")
 }
 

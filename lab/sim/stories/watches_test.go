@@ -149,7 +149,7 @@ func TestATrimInTheMiddleOfCatchingUpIsNotAGap(t *testing.T) {
 	s.untilTrimmed()
 	pages.Release()
 
-	s.until(func() bool { return call.Answers[len(call.Answers)-1].Next == 50 })
+	s.until(func() bool { return call.Answers[len(call.Answers)-1].Next == uint64(s.Map().Shards[0].Open().Start) })
 	s.expectReached(coverage.Resync)
 }
 
@@ -208,7 +208,7 @@ func TestAWatcherSeesEveryChangeThoughItsNodeSkipsToCheckpoints(t *testing.T) {
 		lag.Release()
 		s.untilClosed(epoch)
 	}
-	s.until(func() bool { return call.Answers[len(call.Answers)-1].Next == 12 })
+	s.until(func() bool { return call.Answers[len(call.Answers)-1].Next == uint64(s.Map().Shards[0].Open().Start) })
 	s.expect(s.Reached[string(coverage.CheckpointFetched)] >= 2, "the follower didn't skip twice: %v", s.Reached)
 }
 
