@@ -15,8 +15,8 @@ import (
 
 var timerIDs = []string{"retry", "timeout", "wake"}
 
-// hasTimers is true of one story in three. It draws nothing, so the others play as they would without timers.
-func (s *story) hasTimers() bool { return s.config.Seed%3 == 0 }
+// hasTimers is true of one story in three, of those at the newest cluster version. It draws nothing, so the others play as they would without timers.
+func (s *story) hasTimers() bool { return s.config.Seed%3 == 0 && s.config.Tuning.NewestVersion == 0 }
 
 // startTimers may also put one node's clock wrong, by less or by more than its peers let pass.
 func (s *story) startTimers() {
