@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
@@ -74,6 +75,9 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
 	status.Evicted = uint64(s.Info().Archive.Evicted)
 	status.Shortened, status.PackedBytes = s.Info().Shortened, s.set.host.Disk.PackedBytes(s.ID)
+	if behind, known := s.History.Behind(); known {
+		status.BehindMs = new(uint64((behind + time.Millisecond - 1).Milliseconds()))
+	}
 	if s.IsWriter() {
 		status.Serving = s.Serving() && s.HasFollower()
 		for _, id := range s.InSync() {
