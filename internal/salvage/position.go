@@ -96,7 +96,7 @@ func (s archivedShard) wentThrough(old *archive.Snapshot) bool {
 		return false
 	}
 	return old.Eras.Present() == s.Snapshot.Eras.Present() || slices.ContainsFunc(s.Packs, func(o shardmap.Object) bool {
-		return old.Eras.InLine(o.Era) && o.Range.To >= old.State.Next
+		return old.Eras.InLine(o.Era) && o.Range.To >= old.Shard.BeforeSkips(old.State.Next)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -43,9 +44,10 @@ func (s *Shard) recall(lost record.Range, earliest record.Offset) {
 		if !errors.Is(err, ErrNowhere) || s.Info().RemakeFrom() != lost.To || s.replica.Progress().Applied != lost.From {
 			return
 		}
-		if epochs := s.Info().Recallable(append(c.stretches, s.stretches()), earliest); len(epochs) > 0 {
+		recall := shardmap.Recall{Shard: s.ID, Epochs: s.Info().Recallable(append(c.stretches, s.stretches()), earliest)}
+		if len(recall.Epochs) > 0 && (!recall.HasSkips() || s.all.Map.ClusterVersion() >= api.ClusterVersion4) {
 			s.all.losses = slices.DeleteFunc(s.all.losses, func(seen seenLoss) bool { return seen.Shard == s.ID && seen.in == 0 })
-			s.all.Propose(shardmap.Command{Recall: &shardmap.Recall{Shard: s.ID, Epochs: epochs}})
+			s.all.Propose(shardmap.Command{Recall: &recall})
 		} else {
 			s.all.NoteLoss(s.ID, 0, lost)
 		}

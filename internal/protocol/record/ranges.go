@@ -40,10 +40,8 @@ func (rs Ranges) Union(others Ranges) Ranges {
 
 // Reach returns the first offset at or after from that is not in the set.
 func (rs Ranges) Reach(from Offset) Offset {
-	for _, r := range rs {
-		if r.From <= from && from < r.To {
-			return r.To
-		}
+	if i := sort.Search(len(rs), func(i int) bool { return rs[i].To > from }); i < len(rs) && rs[i].From <= from {
+		return rs[i].To
 	}
 	return from
 }

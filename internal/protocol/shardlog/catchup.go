@@ -58,8 +58,7 @@ func (s *Shard) passSkipped() {
 		return
 	}
 	st.applied = end
-	s.History.Reindex(end)
-	s.app.Skip(record.Range{From: from, To: end})
+	s.History.Reindex(end) // The App is not told, since its watchers must still meet an inherited loss.
 }
 
 // passSkipOf takes the state to the start of a segment, from which only skips between epochs separate it.

@@ -50,7 +50,7 @@ type App interface {
 	// Apply takes each committed record, in order. Publish then gives those records to their watchers.
 	Apply(record.Entry)
 	Publish()
-	// Skip says that the state has passed some offsets that never had records.
+	// Skip says that the state has passed the offsets between two epochs.
 	Skip(record.Range)
 	// IsLocal reports whether Apply of a record would now change nothing outside the shard, unless its offset is
 	// unsure. Several shards' local records may be applied at once, on other threads. See apply.go.

@@ -18,6 +18,16 @@ type Recall struct {
 	Epochs []record.Stretch `cbor:"2,keyasint"`
 }
 
+// HasSkips reports whether any offsets lie between two of its stretches.
+func (r Recall) HasSkips() bool {
+	for i := 1; i < len(r.Epochs); i++ {
+		if r.Epochs[i-1].Range.To < r.Epochs[i].Range.From {
+			return true
+		}
+	}
+	return false
+}
+
 // Recallable returns the forgotten epochs that the disks agree on, back to an offset at most. held has each member's records.
 func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs []record.Stretch) {
 	first, end := s.firstEpoch(), s.Start()

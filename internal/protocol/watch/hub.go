@@ -128,7 +128,7 @@ func (h *Hub) Match(e record.Entry) {
 	}
 }
 
-// Skip takes the live subscriptions past offsets that never had records.
+// Skip takes the live subscriptions past the offsets between two epochs.
 func (h *Hub) Skip(skipped record.Range) {
 	h.Publish()
 	h.live.next = skipped.To
