@@ -1,4 +1,4 @@
-# Shortening a takeover, and why it still waits for Raft
+# Shortening a takeover that waits for Raft
 
 ## The problem
 
@@ -30,7 +30,7 @@ The simulator's hops are cheap, and it showed no gain (17.3 and 19.1 ms). Four s
 
 ## Leaving Raft out
 
-A successor that the map names beforehand could seal the other follower, agree on an end with it, and begin the next epoch, as a writer does in a [handover](handover.md). We didn't build that.
+A successor that the map names beforehand could seal the other follower, agree on an end with it, and begin the next epoch, as a writer does in a [handover](handover.md). We didn't build that then, for these reasons. It is [built now](agreed-takeover.md).
 
 - **A follower can't know the end.** A record that only the silent writer holds may be kept by a rival recovery. The model's mutant `follower-hands-over` shows it. Mending that needs a round of agreement among the replicas, a start that survives restarts, and a skipped epoch for rivals.
 - **It costs availability.** A writer that has lost both followers now goes on with Raft alone. That is safe only because the followers can't go on without Raft. If they could, it would have to wait for one of them. The simulator's seeds take that way in about half of all runs.

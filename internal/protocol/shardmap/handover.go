@@ -33,7 +33,7 @@ type Handover struct {
 
 // Close returns the close that records the handover in the epoch store.
 func (h Handover) Close() Close {
-	return Close{Shard: h.Shard, Epoch: h.Next.Epoch - 1, End: h.Next.PreviousEnd(), Sure: h.Next.PreviousEnd(), Replicas: h.Next.Replicas, Reason: h.Next.Reason}
+	return Close{Shard: h.Shard, Epoch: h.Next.Epoch - 1, End: h.Next.PreviousEnd(), Sure: h.Next.PreviousEnd(), Replicas: h.Next.Replicas, Reason: h.Next.Reason, Agreed: h.isAgreed()}
 }
 
 // TakesPlan reports whether the open epoch has no plan, and its close would skip no epochs or offsets.

@@ -14,11 +14,16 @@ var (
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 1},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true},
+		grantBounds,
 	}
 	wideBounds = []config{
 		mutantBounds,
 		indexBounds,
 		handoverBounds,
+		waiverBounds,
+		takeoverBounds,
+		{nodes: 3, epochs: 1, appends: 1, takeovers: true, regrants: true},
+		{nodes: 3, epochs: 1, appends: 2, badDisks: 1, takeovers: true},
 		{nodes: 3, epochs: 3, appends: 1, badDisks: 2, handovers: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 0, handovers: true},
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 2, handovers: true},
@@ -40,6 +45,11 @@ var (
 	indexBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2, forgets: true}
 	// handoverBounds are the same for those from handoverBeforeCommit on.
 	handoverBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 1, handovers: true}
+	// waiverBounds are the same for the two from handoverWithoutWaiver on, and takeoverBounds for those that follow.
+	waiverBounds   = config{nodes: 3, epochs: 2, appends: 1, handovers: true, takeovers: true}
+	takeoverBounds = config{nodes: 3, epochs: 1, appends: 1, badDisks: 1, takeovers: true}
+	// grantBounds are the same for those from witnessNotAsked on.
+	grantBounds = config{nodes: 3, epochs: 1, takeovers: true, regrants: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.
@@ -50,13 +60,28 @@ func Searches() (searches []model.Search) {
 	for _, c := range wideBounds {
 		searches = append(searches, model.Search{Name: c.name(), Explore: c.explore})
 	}
-	c := mutantBounds
-	for c.mutant = none + 1; int(c.mutant) < len(mutantNames); c.mutant++ {
-		c.handovers = c.mutant >= handoverBeforeCommit
-		c.forgets = c.mutant >= indexUncommitted && !c.handovers
+	for broken := none + 1; int(broken) < len(mutantNames); broken++ {
+		c := boundsOf(broken)
+		c.mutant = broken
 		searches = append(searches, model.Search{Name: c.name(), Unsafe: true, Quick: true, Explore: c.explore})
 	}
 	return searches
+}
+
+func boundsOf(broken mutant) config {
+	switch {
+	case broken >= witnessNotAsked:
+		return grantBounds
+	case broken >= writerEndsAlone:
+		return takeoverBounds
+	case broken >= handoverWithoutWaiver:
+		return waiverBounds
+	case broken >= handoverBeforeCommit:
+		return handoverBounds
+	case broken >= indexUncommitted:
+		return indexBounds
+	}
+	return mutantBounds
 }
 
 func (c config) name() string {
@@ -69,6 +94,12 @@ func (c config) name() string {
 	}
 	if c.handovers {
 		name += "-handovers"
+	}
+	if c.takeovers {
+		name += "-takeovers"
+	}
+	if c.regrants {
+		name += "-regrants"
 	}
 	return name
 }
