@@ -86,8 +86,8 @@ func (m *Map) skipAll(s *Shard, epoch record.Epoch, end record.Offset, exact boo
 	return last, next
 }
 
-// leapToPlanned makes a leap of the skip before a planned epoch, which must open before the shard can leap in earnest.
-// A forgotten close may have begun that epoch at a lower offset, and given out cursors inside this skip.
+// leapToPlanned makes a leap of the skip before a planned or an agreed epoch, which must open before the shard can leap in earnest.
+// A forgotten close may have chosen another end, and so given out cursors inside this skip.
 func (m *Map) leapToPlanned(c Close, next Segment, exact bool) {
 	if !m.Shards[c.Shard].WillLeap || next.Skipped == 0 {
 		return

@@ -144,3 +144,16 @@ func TestTheDisksTellForgottenSkips(t *testing.T) {
 		t.Errorf("though a record is on too few disks, the map begins at %d", s.Start())
 	}
 }
+
+// A recovery that heard the writer may have kept more, and old disks may have forgotten its close.
+func TestTheSkipOfAnAgreedTakeoverIsALeapIfTheDisksMayBeOld(t *testing.T) {
+	for _, leapTo := range []record.Offset{0, 1 << 40} {
+		m, _ := closeMany(foundSkipping(), rand.New(rand.NewPCG(1, 2)), 1)
+		open := m.Shards[0].Open()
+		m = m.Apply(m.Version+1, m.Term, Command{Closes: []Close{{Epoch: open.Epoch, End: 7, Replicas: open.Replicas[1:], Agreed: true, LeapTo: leapTo}}})
+		_, diverges := m.Diverges(0, 0, 8)
+		if halfway := m.Shards[0].IsHalfwayThroughLeap(); diverges != (leapTo != 0) || halfway != diverges {
+			t.Errorf("with a leap to %d, a cursor in the skip diverges: %t, and the epoch is sealed: %t", leapTo, diverges, halfway)
+		}
+	}
+}

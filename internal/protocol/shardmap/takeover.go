@@ -60,6 +60,8 @@ func (h Handover) isAgreed() bool { return h.Next.Reason == WriterUnreachable }
 func (m *Map) closeAsAgreed(c Close) {
 	open := m.Shards[c.Shard].Open()
 	if len(open.Replicas) == Copies && len(c.Replicas) > 0 && slices.Contains(open.Replicas[1:], c.Replicas[0]) {
-		m.openPlanned(m.HandoverOf(Takeover{Shard: c.Shard, Epoch: c.Epoch, End: c.End, Writer: c.Replicas[0].Node}))
+		h := m.HandoverOf(Takeover{Shard: c.Shard, Epoch: c.Epoch, End: c.End, Writer: c.Replicas[0].Node})
+		m.leapToPlanned(c, h.Next, true)
+		m.openPlanned(h)
 	}
 }
