@@ -66,8 +66,6 @@ func (t *thread) run(name string, round func(*thread) (done bool)) {
 	began := p.now()
 	watch := p.config.Stalls.Watch(name, began)
 	defer t.spells.queue.Close()
-	var favour stall.Favour
-	defer favour.End()
 	for !p.closed.Load() {
 		t.spent = spent{}
 		done := round(t)
@@ -75,7 +73,6 @@ func (t *thread) run(name string, round func(*thread) (done bool)) {
 		watch.End(now, t.spent.sleeping, t.describeRound)
 		ran := watch.Begin(now)
 		if t == p.protocol {
-			favour.Follow(watch)
 			p.pace.waited += max(now-began-t.spent.sleeping-ran, 0)
 		}
 		p.countRound(t, ran, done)
