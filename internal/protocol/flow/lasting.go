@@ -14,6 +14,8 @@ import (
 type Overload struct {
 	// quietFor is how long no append has arrived, and rationedFor how long the node has rationed.
 	quietFor, rationedFor time.Duration
+	// freeFor is how long no member has rationed.
+	freeFor time.Duration
 	// troubledFor is the length of the present trouble, and calmFor how long ago the last one ended.
 	troubledFor, calmFor time.Duration
 	// excusedFor is how much longer that may explain a backlog.
@@ -24,6 +26,9 @@ type Overload struct {
 // Took notes that an append has arrived.
 func (o *Overload) Took() { o.quietFor = 0 }
 
+// SawRationing notes that another member rations. Its backlog may yet come here, with a shard.
+func (o *Overload) SawRationing() { o.freeFor = 0 }
+
 // Tick lets a step of time pass, however long. down counts the members that can't work.
 func (o *Overload) Tick(step time.Duration, rationing bool, down int) {
 	if down > o.down {
@@ -32,7 +37,10 @@ func (o *Overload) Tick(step time.Duration, rationing bool, down int) {
 	o.down = down
 	o.quietFor += step
 	o.rationedFor += step
-	if !rationing {
+	o.freeFor += step
+	if rationing {
+		o.freeFor = 0
+	} else {
 		o.rationedFor = 0
 	}
 	o.excusedFor -= step
@@ -48,7 +56,7 @@ func (o *Overload) Tick(step time.Duration, rationing bool, down int) {
 		// The cluster has had time to get used to its size.
 	case o.calmFor == 0:
 		o.excusedFor = max(o.excusedFor, min(timing.LastingOverload+timing.DrainsPerOutage*o.troubledFor, timing.LongestExcuse))
-	case !rationing && o.calmFor > timing.LastingOverload: // It has left no backlog.
+	case min(o.freeFor, o.calmFor) > timing.LastingOverload: // It has left no backlog.
 		o.excusedFor = 0
 	}
 }

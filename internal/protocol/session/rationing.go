@@ -67,6 +67,9 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 		delay = max(delay, 2*timing.TargetDelay)
 	}
 	r.gate.Tick(now, min(step, timing.LongestTick), delay)
+	if set.detector.View().Any(func(m *health.Member) bool { return m.Reachable && m.Said.Rationing }) {
+		r.overload.SawRationing()
+	}
 	r.overload.Tick(step, r.gate.Rationing(), set.detector.View().Count(isDown))
 	if is := r.gate.Rationing(); is && !was {
 		set.logRationing("replication_delay", queueing, "request_delay", lag)

@@ -33,7 +33,8 @@ func TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain(t *testing.T) {
 func TestAStreamCanBeReadFromItsStartAfterARecoveryForgotItsFloor(t *testing.T) {
 	const stream = "busy/0"
 	s := begin(t, sim.Config{})
-	survivor, a, b := s.cast()
+	a := s.Leader() // It could append an entry of its own, which would carry the commit index to its disk.
+	survivor, b := s.Others(a)[0], s.Others(a)[1]
 	floor := func() uint64 { return uint64(survivor.Map().Floors(0).Of([]byte(stream))) }
 	for range quotaEvents * 11 / 10 {
 		s.appendKilobyte(stream).Must()
