@@ -1,5 +1,7 @@
 # One loop, which shares its applying by fork and join
 
+**Since extended:** [watched shards are shared too](dividing-the-turn.md), and smaller turns.
+
 ## The problem
 
 The turn capped every figure of capacity. After [prefetching](prefetching.md), applying was still 59% of a full turn with pipelining clients, and most of that was on followers.

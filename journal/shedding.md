@@ -9,7 +9,7 @@ After a burst of three times the capacity, [the backlog lasted 39 to 58 s](bugs/
 `AppendOptions.ShedAfter` refuses an append that has waited so long for credit, and was never sent (`clientcore/shed.go`).
 
 - **The oldest goes, and not the newest,** so a line is never empty while the node has room.
-- **The node says when** (`flow/lasting.go`). Its grants call an overload lasting once it has rationed for 3 s, unless a member is down or no append has arrived for half a second. Those excuse a backlog for five times their length, up to 30 s. An excuse lapses if no rationing follows.
+- **The node says when** (`flow/lasting.go`). Its grants call an overload lasting once it has rationed for 3 s, unless a member is down or no append has arrived for half a second. Those excuse a backlog for five times their length, up to 30 s. An excuse lapses once no member has rationed for 3 s. At first a node went by its own rationing alone. One that had restarted got its shards and their backlog later than that, and had appends shed on some seeds of `TestNothingIsShedAfterAnOutage`.
 - **A client that sheds asks for more than its line holds.** With grants no larger than a short line, the extra `Want`s cost 8% of the appends on six seeds of the story. Now it carries as many as a client that waits.
 
 With `shed_after` at 250 ms, and the bursts cut to 15 s:

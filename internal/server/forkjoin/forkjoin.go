@@ -1,5 +1,5 @@
 // Package forkjoin lets a turn share a batch of independent work with a few other threads, and wait for them.
-// See journal/several-loops.md.
+// See journal/several-loops.md and dividing-the-turn.md.
 package forkjoin
 
 import (

@@ -39,9 +39,14 @@ func TestAStreamCanBeReadFromItsStartAfterARecoveryForgotItsFloor(t *testing.T) 
 	for range quotaEvents * 11 / 10 {
 		s.appendKilobyte(stream).Must()
 	}
-	s.Run(time.Minute) // With a checkpoint, one entry is enough to move the floor.
+	s.Run(time.Minute)
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes, WhenFull: api.WhenFull_TRIM, Confirm: true})
 	s.until(func() bool { return floor() > 0 })
+	// The map now knows of a checkpoint, so one entry is enough to move the floor again.
+	s.Run(5 * time.Second)
+	remembered := floor()
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: new(*quotaBytes * 3 / 4), WhenFull: api.WhenFull_TRIM, Confirm: true})
+	s.until(func() bool { return floor() > remembered })
 	purged := floor()
 	s.Drop(raft) // A later entry would carry the commit index to the disk.
 	s.Run(memdisk.PacksWithin + 100*time.Millisecond)
