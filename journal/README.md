@@ -39,6 +39,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The node is cut at the session](cutting-the-node.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
+- [The protocol thread does a quarter less, and shares more of the rest](dividing-the-turn.md)
 - [After a loss, a shard refuses its older state and its locks until an operator speaks](doubt-after-a-loss.md)
 - [A node that is short of packets or CPU spaces its clients' packets](exchanges.md)
 - [Keeping the quick failover on at peak load](failing-over-at-peak.md)
