@@ -48,7 +48,7 @@ Now the part of a ping's delay that a wait for a turn at each end can't explain 
 
 The replay was with a threshold of 15 ms, and `scarce.json` with one of 4 ms.
 
-**A second cause was found by reading.** Each link's release was a deadline for the next turn, and the poller paces turns only up to their deadline. Among hundreds of links one is always about to be due, so any spacing switched the pacing of turns off, its own T/12 included. The simulator paces turns in another place, and so never showed it. Releases now wait for the next turn, which is at most a tick away.
+**A second cause was found by reading.** Each link's release was a deadline for the next turn, and the poller paces turns only up to their deadline. Among hundreds of links one is always about to be due, so any spacing switched the pacing of turns off, its own T/12 included. The simulator paces turns in another place, and so never showed it. Releases now wait for the next turn, which is at most a tick away. What that gains by itself was not measured.
 
 **The gain on real nodes is not shown.** The quiet machine that we had carried the full load even on 25 of its threads, with a p99 of 23 to 33 ms for every build. On a shared one, equal settings differed twofold from one run to the next, and as much between phases of 3 s in one run. There, runs with no spacing had a p50 of 42 and 47 ms, the old rule 77 and 99, a first version of the new one 71 and 78, and 0.4.0 had 25. Where CPU was very short, one pair had 91 with the old rule and 130 with no spacing, so it was kept for that case.
 

@@ -1,10 +1,12 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -36,18 +38,44 @@ type Balancer struct {
 	measured []time.Duration
 	// squares adds up the square of each reported rate, times the seconds for which it held.
 	squares []float64
+	nodes   map[shardmap.NodeID]*tally
+	// easedAt has the nodes that load was taken off, and the cluster's requests a second at the time.
+	easedAt map[shardmap.NodeID]float64
 }
 
 // restart forgets the loads, and begins another window.
 func (b *Balancer) restart(now time.Duration, shards int) {
 	b.since, b.requests, b.measured = now, make([]uint64, shards), make([]time.Duration, shards)
-	b.squares = make([]float64, shards)
+	b.squares, b.nodes = make([]float64, shards), map[shardmap.NodeID]*tally{}
+}
+
+// tallyOf needs a window to have begun.
+func (b *Balancer) tallyOf(id shardmap.NodeID) *tally {
+	if b.nodes[id] == nil {
+		b.nodes[id] = new(tally)
+	}
+	return b.nodes[id]
+}
+
+// Observe takes a sample of each node's strain.
+func (b *Balancer) Observe(v *health.View) {
+	for i := range v.Members {
+		if m := &v.Members[i]; m.Usable && !m.Relieved && b.nodes != nil {
+			b.tallyOf(m.ID).observe(m)
+		}
+	}
 }
 
 // Add takes a writer's report.
-func (b *Balancer) Add(report peer.LoadReport) {
+func (b *Balancer) Add(from shardmap.NodeID, report peer.LoadReport) {
+	if b.nodes == nil {
+		return
+	}
+	writer := b.tallyOf(from)
+	writer.reports++
 	for _, load := range report.Shards {
 		if int(load.Shard) < len(b.requests) {
+			writer.written += float64(load.Requests) / report.Over.Seconds()
 			b.requests[load.Shard] += load.Requests
 			b.measured[load.Shard] += report.Over
 			b.squares[load.Shard] += math.Pow(float64(load.Requests), 2) / report.Over.Seconds()
@@ -59,6 +87,7 @@ func (b *Balancer) Add(report peer.LoadReport) {
 //
 // The window doubles after each plan that moves a writer, and halves after each that
 // doesn't. So loads that keep shifting are judged by their mean, and are not chased.
+// A plan that eases a node is soon followed up, unless it gives load back to one that was eased.
 // While the whole cluster is overloaded the window starts again: there is no room to
 // move work into, and the move itself would add to it.
 func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []shardmap.Reorder {
@@ -76,14 +105,49 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 	if slices.Min(b.measured) == 0 {
 		return nil // Some shard had no writer, so its load is not known.
 	}
-	plan := Balance(m, b.loads(), b.Zones)
+	strains, total := b.strains(m)
+	plan, eased := Balance(m, b.loads(), strains, b.Zones)
+	givesBack := slices.ContainsFunc(plan, func(r shardmap.Reorder) bool {
+		return r.Homes[0] != m.Shards[r.Shard].Homes[0] && b.easedAt[r.Homes[0]] > 0
+	})
+	for _, id := range eased {
+		b.easedAt[id] = total
+	}
 	switch {
+	case len(eased) > 0 && !givesBack:
+		b.doublings = 0
 	case !movesWriter(m, plan):
 		b.doublings = max(b.doublings-1, 0)
 	case window < timing.LongestLoadWindow:
 		b.doublings++
 	}
 	return plan
+}
+
+// strains returns those of the nodes that were measured in most of the window, and the cluster's requests a second.
+// It forgets the easing of nodes that have left, or that was for a load which has passed.
+func (b *Balancer) strains(m *shardmap.Map) (strains Strains, total float64) {
+	replicated := map[shardmap.NodeID]float64{}
+	for id, s := range m.Shards {
+		rate := float64(b.requests[id]) / b.measured[id].Seconds()
+		total += rate
+		for _, home := range s.Homes {
+			replicated[home] += rate
+		}
+	}
+	most := int(slices.Max(b.measured)/timing.LoadReport) / 2
+	strains, easedAt := Strains{}, map[shardmap.NodeID]float64{}
+	for _, member := range m.Members {
+		if at, eased := b.easedAt[member.ID]; eased && total > forgetAt*at {
+			easedAt[member.ID] = at
+		}
+		if t := b.tallyOf(member.ID); t.samples > most && t.reports > most {
+			strains[member.ID] = t.fit(replicated[member.ID])
+			strains[member.ID].Eased = easedAt[member.ID] > 0
+		}
+	}
+	b.easedAt = easedAt
+	return strains, total
 }
 
 // loads returns each shard's requests a second, and on top a few of their typical standard
@@ -111,7 +175,8 @@ func movesWriter(m *shardmap.Map, plan []shardmap.Reorder) bool {
 
 // Balance returns the orders of homes that even out the writers' loads, both with every
 // node serving and with any one lost. loads has each shard's requests a second.
-func Balance(m *shardmap.Map, loads []float64, zones WriterZones) (plan []shardmap.Reorder) {
+// It also returns the nodes that it has taken writers off for their strain.
+func Balance(m *shardmap.Map, loads []float64, strains Strains, zones WriterZones) (plan []shardmap.Reorder, eased []shardmap.NodeID) {
 	shards := make([]loadedShard, len(m.Shards))
 	var total float64
 	for id, s := range m.Shards {
@@ -120,17 +185,21 @@ func Balance(m *shardmap.Map, loads []float64, zones WriterZones) (plan []shardm
 		total += shards[id].load
 	}
 	mean := total / float64(len(m.Members))
-	level(shards, 0, loadsWithout(shards, 0), mean)
+	spread := func(shards []loadedShard, place int, loads map[shardmap.NodeID]float64) map[shardmap.NodeID]float64 {
+		strains.level(shards, place, loads, mean)
+		return strains.ease(shards, place, loads, mean)
+	}
+	eased = slices.Sorted(maps.Keys(spread(shards, 0, loadsWithout(shards, 0))))
 	for _, lost := range m.Members {
 		its := slices.DeleteFunc(slices.Clone(shards), func(s loadedShard) bool { return slices.Index(s.homes, lost.ID) != 0 })
-		level(its, 1, loadsWithout(shards, lost.ID), mean)
+		spread(its, 1, loadsWithout(shards, lost.ID))
 	}
 	for id, s := range shards {
 		if !slices.Equal(s.homes, m.Shards[id].Homes) {
 			plan = append(plan, shardmap.Reorder{Shard: record.ShardID(id), Homes: s.homes})
 		}
 	}
-	return plan
+	return plan, eased
 }
 
 type loadedShard struct {
@@ -151,30 +220,49 @@ func loadsWithout(shards []loadedShard, lost shardmap.NodeID) map[shardmap.NodeI
 	return loads
 }
 
-// level swaps the home at a place in some shards for a later one, until loads is even.
+// A swap exchanges the home at some place in a shard for a later one.
+type swap struct {
+	shard loadedShard
+	later int
+	gain  float64
+}
+
+// consider replaces w by a swap that gains more.
+func (w *swap) consider(s loadedShard, later int, gain float64) {
+	if gain > w.gain {
+		*w = swap{s, later, gain}
+	}
+}
+
+func (w *swap) make(place int, loads map[shardmap.NodeID]float64) {
+	homes := w.shard.homes
+	loads[homes[place]] -= w.shard.load
+	loads[homes[w.later]] += w.shard.load
+	homes[place], homes[w.later] = homes[w.later], homes[place]
+}
+
+// stepsFor bounds the swaps, since they are found in a turn. What is left waits for the next plan.
+func stepsFor(shards []loadedShard) int { return min(len(shards), 1+(1<<16)/(1+len(shards))) }
+
+// level swaps the home at a place in some shards for a later one, until loads is as even as the strains allow.
 // Each step makes the swap that helps most, so few shards move.
-func level(shards []loadedShard, place int, loads map[shardmap.NodeID]float64, mean float64) {
-	// The work is bounded, since this runs in a turn. What is left waits for the next plan.
-	steps := min(len(shards), 1+(1<<16)/(1+len(shards)))
-	for tolerance := uneven * mean; steps > 0; tolerance, steps = even*mean, steps-1 {
-		var best loadedShard
-		var bestHome int
-		var bestGain float64
+func (ss Strains) level(shards []loadedShard, place int, loads map[shardmap.NodeID]float64, mean float64) {
+	for tolerance, steps := uneven*mean, stepsFor(shards); steps > 0; tolerance, steps = even*mean, steps-1 {
+		var best swap
 		for _, s := range shards {
 			for i := place + 1; i < s.eligible; i++ {
-				gap := loads[s.homes[place]] - loads[s.homes[i]]
+				from, to := s.homes[place], s.homes[i]
+				gap := loads[from] - loads[to]
 				// The gain is half of the fall in the sum of the squared loads.
 				gain := s.load * (gap - s.load)
-				if gap > tolerance && gap-s.load > tolerance/2 && gain > bestGain {
-					best, bestHome, bestGain = s, i, gain
+				if gap > tolerance && gap-s.load > tolerance/2 && gain > best.gain && ss.allows(s.load, from, to, loads) {
+					best = swap{s, i, gain}
 				}
 			}
 		}
-		if bestGain == 0 {
+		if best.gain == 0 {
 			return
 		}
-		loads[best.homes[place]] -= best.load
-		loads[best.homes[bestHome]] += best.load
-		best.homes[place], best.homes[bestHome] = best.homes[bestHome], best.homes[place]
+		best.make(place, loads)
 	}
 }

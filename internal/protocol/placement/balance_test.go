@@ -37,6 +37,12 @@ func apply(m *shardmap.Map, plan []shardmap.Reorder) *shardmap.Map {
 	return m.Apply(m.Version+1, m.Term, shardmap.Command{Reorders: plan})
 }
 
+// balance knows nothing of the nodes' strains.
+func balance(m *shardmap.Map, loads []float64) []shardmap.Reorder {
+	plan, _ := Balance(m, loads, nil, nil)
+	return plan
+}
+
 // busiest returns the busiest writer's load against the mean, without one node.
 func busiest(m *shardmap.Map, loads []float64, lost shardmap.NodeID) float64 {
 	byNode, total := map[shardmap.NodeID]float64{}, 0.0
@@ -55,7 +61,7 @@ func TestBalanceEvensTheLoadAndThenLeavesItAlone(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m, loads := found(random, 5), skewed(random)
-		m = apply(m, Balance(m, loads, nil))
+		m = apply(m, balance(m, loads))
 		if got := busiest(m, loads, 0); got > 1.12 {
 			t.Errorf("seed %d: the busiest node has %.2f times the mean", seed, got)
 		}
@@ -72,7 +78,7 @@ func TestBalanceEvensTheLoadAndThenLeavesItAlone(t *testing.T) {
 			for i := range measured {
 				measured[i] *= 1 + 0.02*random.NormFloat64()
 			}
-			plan := Balance(m, measured, nil)
+			plan := balance(m, measured)
 			if movesWriter(m, plan) {
 				moves++
 			}
@@ -88,7 +94,7 @@ func TestALightLoadMovesNothing(t *testing.T) {
 	loads := make([]float64, shards)
 	loads[7] = 30
 	m := found(rand.New(rand.NewPCG(1, 0)), 5)
-	if plan := Balance(m, loads, nil); movesWriter(m, plan) {
+	if plan := balance(m, loads); movesWriter(m, plan) {
 		t.Errorf("got %v", plan)
 	}
 }
@@ -102,7 +108,7 @@ func movesInAnHour(loadsAt func(second int) []float64, overloaded bool) (moves i
 		for id, load := range loadsAt(second) {
 			report.Shards = append(report.Shards, peer.ShardLoad{Shard: record.ShardID(id), Requests: uint64(load)})
 		}
-		b.Add(report)
+		b.Add(m.Members[0].ID, report)
 		plan := b.Plan(time.Duration(second)*time.Second, m, overloaded)
 		if movesWriter(m, plan) {
 			moves++

@@ -40,7 +40,12 @@ func (set *Set) balance(now time.Duration) {
 	l.balancer.Zones = set.tuning.WriterZones
 	if leader != set.host.ID() {
 		l.balancer = placement.Balancer{}
-	} else if plan := l.balancer.Plan(now, set.host.Map, set.detector.View().Overloaded()); len(plan) > 0 {
+		return
+	}
+	view := set.detector.View()
+	l.balancer.Observe(view)
+	plan := l.balancer.Plan(now, set.host.Map, view.Overloaded() && !view.Any(placement.HasRoomToWrite))
+	if len(plan) > 0 {
 		set.host.Count(coverage.Balanced)
 		set.host.Log.Info("reordering homes to even out the load", "shards", len(plan))
 		set.store.Propose(shardmap.Command{Reorders: plan})

@@ -137,7 +137,7 @@ func (set *Set) TimeNextWrite() { set.waited.due = true }
 // The log's confirmations release look-ups, which would otherwise be answered without the warning.
 func (set *Set) ReceiveBeforeLog(e *peer.Envelope) {
 	if e.Loads != nil {
-		set.loads.balancer.Add(*e.Loads)
+		set.loads.balancer.Add(e.From.Node, *e.Loads)
 	}
 	set.receiveUses(e)
 	set.noteHolds(e)
