@@ -12,9 +12,10 @@ import (
 const (
 	// behindStrain is added if a node rationed or was overloaded for most of a window.
 	// More is then asked of it than its use shows.
+	// Half as much is for one that was busy. Its turns can leave time free and still get no more of the CPU.
 	behindStrain = 0.3
-	// followCost is a follower's work for a request, as a share of the writer's.
-	followCost = 1.0 / 3
+	// followCost is a follower's work for a request, as a share of the writer's. Too high a guess makes plans overshoot.
+	followCost = 0.15
 	// Up to easyStrain, a node takes its equal share. Load leaves one that is above highStrain and has
 	// strainGap more than another, until it is at easyStrain or the gap is down to leastStrainGap.
 	easyStrain, highStrain    = 0.6, 0.75
@@ -27,9 +28,9 @@ const (
 
 // A tally adds up what is known of one node in a window.
 type tally struct {
-	// use is the sum of so many samples, in some of which it was behind.
+	// use is the sum of so many samples, in some of which it was at least busy, or behind.
 	use             float64
-	samples, behind int
+	samples, busy, behind int
 	// written is the sum of the requests a second in so many reports.
 	written float64
 	reports int
@@ -37,6 +38,9 @@ type tally struct {
 
 func (t *tally) observe(m *health.Member) {
 	t.use += m.Use
+	if m.Said.Busy || isBehind(m) {
+		t.busy++
+	}
 	if isBehind(m) {
 		t.behind++
 	}
@@ -47,7 +51,7 @@ func isBehind(m *health.Member) bool { return m.Said.Rationing || m.Said.Overloa
 
 // HasRoomToWrite reports whether a member could take load off others, though most of them are overloaded.
 func HasRoomToWrite(m *health.Member) bool {
-	return m.Usable && !m.IsSlow() && !isBehind(m) && m.Use < easyStrain
+	return m.Usable && !m.IsSlow() && !isBehind(m) && !m.Said.Busy && m.Use < easyStrain
 }
 
 // A Strain predicts a node's strain from the load that it writes.
@@ -64,8 +68,11 @@ type Strains map[shardmap.NodeID]*Strain
 // fit returns the Strain of a node whose shards, written or followed, had so many requests a second.
 func (t *tally) fit(replicated float64) *Strain {
 	strain, written := t.use/float64(t.samples), t.written/float64(t.reports)
-	if 2*t.behind > t.samples {
+	switch {
+	case 2*t.behind > t.samples:
 		strain += behindStrain
+	case 2*t.busy > t.samples:
+		strain += behindStrain / 2
 	}
 	// A shard that it stops writing is one that it follows.
 	slope := strain * (1 - followCost) / ((1-followCost)*written + followCost*replicated + 1)
