@@ -25,6 +25,28 @@ The busiest node against the mean, in `workloads/failover.json`, with the two co
 | by count (f6971e2) | 1.27, 1.29, 1.40 |
 | by load (a3b9c75) | 1.04, 1.06, 1.09 |
 
+## Machines that differ in speed
+
+On separate machines of one size, speeds differed twofold. With equal shares the slow ones rationed for whole runs, while others had room. A slow node is [relieved](../ARCHITECTURE.md#words) only of all its writers at once, which a busy cluster can't afford.
+
+The leader now also samples each node's **strain** from its heartbeats (`placement/strain.go`). That is the share of its time in turns, plus 0.3 if it rationed or was overloaded for most of the window, or 0.15 if it was only busy. No message changed. From the strain and the requests it predicts the strain at another load.
+
+- Up to a strain of 0.6, shares stay equal, so a cluster with room behaves as before.
+- Writers leave a node above 0.75 that has 0.2 more than another: at most half of a mean share in one plan, and never so many that the two change roles. The next plan follows in 10 s.
+- Such a node gets load back only with 0.2 to spare, or once the cluster's load has fallen by a third. Giving any back doubles the window.
+- Second homes are ordered in the same way, so a slow node inherits little in a failover.
+- Most nodes being overloaded no longer stops a plan, if some node has room.
+
+In the simulator, with one of five machines at 0.45 of the speed, or three at 0.5 and two at 1.6, the p99 was 34 and 157 ms after 35 s.
+
+| what went wrong | what it did | the change |
+| --- | --- | --- |
+| An eased node took load back whenever it was no more strained than the giver. | In the simulator its shards went from 12 to 3, 8, 3 and 6 in two minutes. | The margin of 0.2. |
+| A step could leave the taker nearly as strained as the giver had been, and each second of rationing counted. | In a model of equal machines at 75%, up to 18 plans moved writers in 20 minutes. | No change of roles, and only rationing for most of a window counts. At most 4 plans. |
+| Following was taken to cost a third of writing, and a node with little time in turns to have room. | Five real nodes with one full core each spend under half of it in turns. They passed load round, with 102 changes of epoch in 48 s. | 0.15, and the strain of being busy. |
+
+A node still follows as many shards as before, so one that is too slow even for that is not helped. A new leader forgets which nodes were eased.
+
 ## What went wrong, and what is left
 
 Our first version had a shorter window, and went on planning in an overload. With five nodes on two cores it made 13 epoch changes. A node's served requests then say how much CPU it won, and not how much is asked of it.
