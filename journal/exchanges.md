@@ -54,6 +54,12 @@ The replay was with a threshold of 15 ms, and `scarce.json` with one of 4 ms.
 
 A search for the T that makes the wait shortest was not built: with that much noise, each comparison would take many seconds.
 
+## A queue that drops before it delays
+
+On eight separate machines with CPU to spare, one slow node's links stalled for a second or two every few seconds, with nothing acknowledged, while T stayed near 10 ms. We guess that its tunnel dropped packets, but had no count of them. A queue of a few milliseconds never shows as the wait that T goes by. So lost packets now raise T too, if a node has just lost some with most of its partners: by 40 ms in a second, and up to 40 ms. Nothing shows that such a queue is nearly full, so that part takes 15 s to fall to a third.
+
+In the simulator, with queues of 3 ms, the p99 fell from 211 ms to 24. A busy cluster on a network that loses packets for another reason gets a spacing of 40 ms for nothing.
+
 ## What differs from the trial, and why
 
 | the trial | here | why |

@@ -1,9 +1,13 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
 
 // With Config.PacketRate, each node may receive so many packets a second, whatever their size, as
-// a cloud's small machines may. The rest wait in one queue, and none is lost. An envelope is a packet,
+// a cloud's small machines may. The rest wait in one queue, and none is lost unless it is shortened. An envelope is a packet,
 // and so is all that a client sends on a link at one moment. So is TCP's acknowledgement of what the
 // node sends it at one moment, unless the client delays that, and a request soon carries it.
 
@@ -14,7 +18,13 @@ const ackDelay = 40 * time.Millisecond
 type ration struct {
 	// freeAt is when the queue will be empty.
 	freeAt time.Duration
+	// longest is the wait beyond which packets are dropped, or 0.
+	longest time.Duration
 }
+
+// ShortenQueue has the node drop the packets that would wait for longer than d. A client's then comes after TCP's
+// timeout. An envelope comes with the rest of the queue, since a busy link resends at once. Neither takes room again.
+func (n *Node) ShortenQueue(d time.Duration) { n.ration.longest = d }
 
 // packets is what a link knows of its own.
 type packets struct {
@@ -26,11 +36,23 @@ type packets struct {
 }
 
 // takePacket queues a packet for the node, and returns when it will have passed.
-func (n *Node) takePacket() time.Duration {
+func (n *Node) takePacket() (passesAt time.Duration, dropped bool) {
 	c := n.cluster
 	n.Packets++
+	if n.ration.longest > 0 && n.ration.freeAt-c.Now() > n.ration.longest {
+		return n.ration.freeAt, true
+	}
 	n.ration.freeAt = max(n.ration.freeAt, c.Now()) + time.Second/time.Duration(c.config.PacketRate)
-	return n.ration.freeAt
+	return n.ration.freeAt, false
+}
+
+// takeEnvelope is takePacket for one from another node.
+func (n *Node) takeEnvelope(from *Node) (passesAt time.Duration) {
+	passesAt, dropped := n.takePacket()
+	if dropped {
+		from.outflows[n.index].Resent++
+	}
+	return passesAt
 }
 
 // rationRequest calls next when a request that is sent now has passed the node's queue.
@@ -42,7 +64,11 @@ func (l *link) rationRequest(next func()) {
 	}
 	if p.sentAt != c.Now() {
 		p.sentAt, p.ackAt = c.Now(), 0
-		p.passesAt = l.machine.takePacket()
+		at, dropped := l.machine.takePacket()
+		if dropped {
+			at += timing.RetransmissionTimeout
+		}
+		p.passesAt = max(p.passesAt, at)
 	}
 	c.time.At(p.passesAt, next)
 }

@@ -46,7 +46,7 @@ func (n *Node) SetLinkRate(rate int) {
 func (c *Cluster) carry(m Message, done func()) {
 	if c.config.PacketRate > 0 {
 		passed := done
-		done = func() { c.time.At(m.To.takePacket(), passed) }
+		done = func() { c.time.At(m.To.takeEnvelope(m.From), passed) }
 	}
 	if c.config.LinkRate == 0 {
 		done()

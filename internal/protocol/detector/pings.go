@@ -93,6 +93,8 @@ type Queueing struct {
 	Least time.Duration
 	// ForTurns is how much of such a wait is no queue in the network: a ping waits for a turn at each end.
 	ForTurns time.Duration
+	// Dropping is set if packets have just been lost with most of them, as when this node's queue is too short to show as a wait.
+	Dropping bool
 }
 
 // Queueing is as of the last tick.
@@ -100,6 +102,7 @@ func (d *Detector) Queueing() Queueing { return d.queueing }
 
 func (d *Detector) measureQueueing() (q Queueing) {
 	delays, view := make([]time.Duration, 0, 8), d.View()
+	losing := 0
 	for i := range view.Members {
 		m := &view.Members[i]
 		if !m.Partner || !m.Reachable || m.ID == d.host.ID() {
@@ -109,12 +112,15 @@ func (d *Detector) measureQueueing() (q Queueing) {
 		if len(delays) == 0 || s.queueing() < q.Least {
 			q.Least = s.queueing()
 		}
+		if s.work.loss.Fresh() {
+			losing++
+		}
 		delay := max(s.queueing(), s.beat.Queueing)
 		if delays = append(delays, delay); m.Fault == health.None {
 			q.Longest = max(q.Longest, delay)
 		}
 	}
-	q.ForTurns = 2 * d.load.WaitForTurn()
+	q.ForTurns, q.Dropping = 2*d.load.WaitForTurn(), 2*losing > len(delays)
 	if slices.Sort(delays); len(delays) > 0 {
 		q.Own = delays[(len(delays)-1)/2]
 	}

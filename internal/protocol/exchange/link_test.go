@@ -154,6 +154,28 @@ func TestAClientIsToldOfEachSpacingOnce(t *testing.T) {
 	}
 }
 
+func TestLostPacketsRaiseTheSpacingOnlySoFarAndForAWhile(t *testing.T) {
+	var s Spacing
+	run := func(d time.Duration, dropping bool, packets int) time.Duration {
+		for range d / timing.Tick {
+			s.Tick(timing.Tick, Delays{Dropping: dropping}, packets)
+		}
+		return s.Now()
+	}
+	if got := run(time.Minute, true, 10); got != 0 {
+		t.Errorf("with few packets the spacing is %v", got)
+	}
+	if got := run(time.Minute, true, 100); got < 30*ms || got > timing.LongestForLoss {
+		t.Errorf("while packets are lost it is %v", got)
+	}
+	if got := run(5*time.Second, false, 100); got < 20*ms {
+		t.Errorf("soon afterwards it is %v", got)
+	}
+	if got := run(30*time.Second, false, 100); got != 0 {
+		t.Errorf("long afterwards it is %v", got)
+	}
+}
+
 func TestWhatRaisesTheSpacing(t *testing.T) {
 	const many, few = 100, 10 // in a tick
 	for name, c := range map[string]struct {

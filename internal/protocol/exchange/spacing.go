@@ -23,6 +23,8 @@ const (
 // since packets are only part of a node's work, and a long spacing would add more to that wait than it took away.
 type Spacing struct {
 	exact, stated time.Duration
+	// forLoss is the least that lost packets call for.
+	forLoss time.Duration
 	// lateFor is how long the delay has been above its target. standingFor leaves out most of each long turn.
 	lateFor, standingFor time.Duration
 	packets              flow.Recent
@@ -38,6 +40,8 @@ func (s *Spacing) TurnGap() time.Duration { return s.stated / turnsPerSpacing }
 type Delays struct {
 	// All is the whole wait, and ForCPU the most of it that waits for turns can explain.
 	All, ForCPU time.Duration
+	// Dropping is set if the node's packets are being lost.
+	Dropping bool
 }
 
 // Tick lets a step of time pass, in which so many packets have come.
@@ -57,10 +61,21 @@ func (s *Spacing) Tick(step time.Duration, delays Delays, packets int) {
 		s.exact += max(scale(inNetwork, step, timing.SpacingRises), scale(forCPU, step, timing.SpacingRisesForCPU), 0)
 	}
 	s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
-	s.exact = min(max(s.exact, 0), timing.LongestSpacing)
+	s.followLoss(step, delays.Dropping)
+	s.exact = min(max(s.exact, s.forLoss), timing.LongestSpacing)
 	if (s.exact - s.stated).Abs() > s.stated/restateShare {
 		s.stated = s.exact
 	}
+}
+
+// followLoss is for a queue that drops packets before it has made them wait. Nothing shows that such a queue is nearly
+// full, and each loss stalls a client for TCP's timeout. So this falls slowly. It is bounded, since losses can have other causes.
+func (s *Spacing) followLoss(step time.Duration, dropping bool) {
+	if dropping && s.hasManyPackets() {
+		s.forLoss += scale(timing.LongestForLoss, step, timing.SpacingRisesForLoss)
+	}
+	s.forLoss -= scale(s.forLoss+timing.SpacingTail, step, timing.SpacingFallsAfterLoss)
+	s.forLoss = min(max(s.forLoss, 0), timing.LongestForLoss)
 }
 
 // MayDrain reports whether a queue may yet drain by the spacing alone. Rationing would add packets, and cut the work that is done.

@@ -31,7 +31,12 @@ type Loss struct {
 	losingFor  time.Duration
 	losingBack bool
 	lossy      bool
+	// freshFor is how much longer the last loss in either direction counts as fresh.
+	freshFor time.Duration
 }
+
+// Fresh reports whether a packet has just been lost, either way.
+func (l *Loss) Fresh() bool { return l.freshFor > 0 }
 
 // Lossy reports whether the link loses far more than the others do, and still does.
 func (l *Loss) Lossy() bool { return l.lossy && (l.losingFor > 0 || l.losingBack) }
@@ -51,6 +56,10 @@ func (l *Loss) Measure(step time.Duration, sent, resent uint64, back *peer.Packe
 	l.out.Resent = kept*l.out.Resent + min(float32(resent), max(burstShare*float32(sent), 1))
 	if l.losingFor = max(l.losingFor-step, 0); resent > 0 {
 		l.losingFor = timing.PacketLossMemory
+	}
+	l.freshFor = max(l.freshFor-step, 0)
+	if resent > 0 || (back != nil && back.Resent > l.in.Resent) {
+		l.freshFor = timing.FreshLoss
 	}
 	switch l.losingBack = back != nil; {
 	case l.losingBack:

@@ -16,6 +16,7 @@ const lagPerSpacingDelay = 2
 func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
 	queueing := set.detector.Queueing()
 	delays := exchange.Delays{All: max(queueing.Least, set.rationing.writeLag()/lagPerSpacingDelay), ForCPU: queueing.ForTurns}
+	delays.Dropping = queueing.Dropping
 	set.spacing.Tick(step, delays, set.exchanges.TakePackets()+relayedPackets)
 	if stopping {
 		set.spacing = exchange.Spacing{}

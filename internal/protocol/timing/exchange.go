@@ -18,6 +18,10 @@ const (
 	// With no queue it shrinks to about a third in SpacingFalls. It heads for -SpacingTail, and so reaches 0.
 	SpacingFalls = 1000 * time.Millisecond
 	SpacingTail  = 5 * time.Millisecond
+	// While packets are lost it grows to LongestForLoss in SpacingRisesForLoss, and then falls to about a third in SpacingFallsAfterLoss.
+	LongestForLoss        = 40 * time.Millisecond
+	SpacingRisesForLoss   = time.Second
+	SpacingFallsAfterLoss = 15 * time.Second
 	// SpacingDrains is how long a queue gets to drain by the spacing alone, before appends may be rationed too.
 	SpacingDrains = time.Second
 	// PacketMemory is the time over which a node counts its clients' packets.

@@ -42,6 +42,8 @@ const (
 const (
 	// PacketLossMemory is about the time over which they are counted.
 	PacketLossMemory = 4 * time.Second
+	// FreshLoss is the time within which losses on several links are taken to have one cause.
+	FreshLoss = 300 * time.Millisecond
 	// RetransmissionTimeout is TCP's least, and so what one costs a quiet connection.
 	RetransmissionTimeout = 200 * time.Millisecond
 )

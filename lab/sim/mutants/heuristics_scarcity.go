@@ -6,6 +6,18 @@ var scarcityHeuristics = []Heuristic{
 		story("TestScarcePacketsMakeBatchesGrow"), []Edit{
 			{"protocol/exchange/spacing.go", "s.standingFor >= timing.SpaceAfter &&", "false &&"},
 		}},
+	{"spacing-for-cpu", "a CPU that is only just short gets a long spacing, which doubles the waits",
+		story("TestACPUThatIsJustShortAddsLittleWait"), []Edit{
+			{"protocol/session/spacing.go", "ForCPU: queueing.ForTurns", "ForCPU: 0"},
+		}},
+	{"spacing-for-loss", "a node whose short queue drops packets sends no fewer",
+		story("TestDroppedPacketsMakeBatchesGrow"), []Edit{
+			{"protocol/exchange/spacing.go", "if dropping && ", "if false && "},
+		}},
+	{"ease-strain", "a slow machine rations for ever while the others have room",
+		story("TestLoadLeavesSlowMachinesThoughTheOthersAreBusy"), []Edit{
+			{"protocol/placement/strain.go", "ss[from] == nil || given", "true || given"},
+		}},
 	{"bounded-gate", "a packet for a dead shard alone holds up its link",
 		story("TestADeadShardHoldsUpNoOthersInItsExchanges"), []Edit{
 			{"clientcore/gate.go", "min(spacingsPerAnswer*g.spacing, longestHold)", "time.Hour"},

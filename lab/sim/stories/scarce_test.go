@@ -89,6 +89,17 @@ func TestScarcePacketsMakeBatchesGrow(t *testing.T) {
 	s.expect(longest < 250*time.Millisecond, "an append waited %v for the loss of a node", longest)
 }
 
+// The queues drop packets before they have made any wait for long.
+func TestDroppedPacketsMakeBatchesGrow(t *testing.T) {
+	s := beginThrong(t, scarcePackets)
+	for _, n := range s.Nodes {
+		n.ShortenQueue(3 * time.Millisecond)
+	}
+	s.Run(1500 * time.Millisecond)
+	p99, _ := s.measure(time.Second)
+	s.expect(p99 < 100*time.Millisecond, "the 99th percentile of the waits is %v", p99)
+}
+
 func TestPlentyOfPacketsAddsNoWait(t *testing.T) {
 	s := beginThrong(t, plentyOfPackets)
 	_, longest := s.measure(500 * time.Millisecond)
