@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards are in too few zones, and the loss of one could stop them. Bring back or add a node in the zone that is left out."
 
+      - alert: TidelineCopyBehind
+        expr: tideline_behind_seconds > 30
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} may lack over 30 s of writes, which a recovery from its zone alone would lose. See tideline status."
+
       - alert: TidelineShortOfVoters
         expr: max by (job) (tideline_voters > 0) < 3 or max by (job) (tideline_voters_short_of_zones) == 1
         for: 5m
@@ -187,6 +194,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Events may have been gone before the group {{ $labels.group }} got to them. Add members, or retain events for longer."
+
+      - alert: TidelineTimersOverdue
+        expr: max by (job) (tideline_timers_overdue_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some timers are over a minute late. `tideline status` says what they wait for."
 
       - alert: TidelineSlowCommits
         expr: histogram_quantile(0.99, rate(tideline_commit_wait_seconds_bucket[5m])) > 0.1

@@ -36,6 +36,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 		ClusterVersion: newest.ClusterVersion,
 		Shards:         uint32(len(shards)),
 		Nodes:          summarizeNodes(s),
+		Zones:          summarizeZones(s),
 	}
 	if newest.Cluster != 0 {
 		summary.Cluster = fmt.Sprintf("%016x", newest.Cluster)
@@ -92,6 +93,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.RepairBytesPerSecond, n.RepairLimitedBy, n.RepairLeftMs = answer.RepairBytesPerSecond, answer.RepairLimitedBy, answer.RepairLeftMs
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
 		n.Archive = answer.Archive
+		n.Timers = answer.Timers
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.NewestClusterVersion = answer.NewestClusterVersion
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits

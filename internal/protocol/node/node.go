@@ -240,7 +240,7 @@ func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	var watchAt time.Duration
 	if n.log != nil {
-		n.log.ApplyCommitted()
+		n.log.ApplyCommitted(now)
 		n.shards.WriteCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}
@@ -356,6 +356,7 @@ func (n *Node) tick(now time.Duration) {
 		n.log.History.SweepArchive(now)
 		n.shards.Sweep(now)
 	}
+	n.shards.FireTimers(now) // After the quotas' report, which would take uncommitted events for counted.
 }
 
 func (n *Node) health(now time.Duration) peer.Health {

@@ -169,6 +169,8 @@ func (s scrape) shards(status *api.NodeStatus) {
 			shortOfZones += oneIf(ofZones)
 		}
 	}
+	s.gauge("behind_seconds", "This node has synced every write that was acknowledged over so long ago, of the shards that it is a home of. +Inf while that is unknown.",
+		overview.SecondsBehind(status))
 	s.gauge("shards", "Shards in the cluster.", float64(len(status.Shards)))
 	s.gauge("shards_serving", "Shards for which this node is the writer and can commit.", serving)
 	s.gauge("shards_moving", "Shards that this node writes, but isn't serving during a planned change of epoch.", moving)
@@ -193,6 +195,8 @@ var workCounters = map[string]string{
 	"revivals": "Unheard leases that this node has revived.",
 	"lookups":  "Look-ups that this node has taken, one for each shard asked.",
 	"scans":    "Pages of the log that clients have asked this node for.",
+
+	"timers_fired": "Timers whose events this node has numbered.",
 }
 
 func (s scrape) work(status *api.NodeStatus) {
@@ -200,6 +204,9 @@ func (s scrape) work(status *api.NodeStatus) {
 	s.gauge("subscriptions", "Open watches, one for each shard watched.", float64(status.Subscriptions))
 	s.gauge("leases", "Leases whose timers this node keeps.", float64(status.Leases))
 	s.gauge("leases_unheard", "Those of them that are marked unheard.", float64(status.UnheardLeases))
+	s.gauge("timers_pending", "Clients' timers in the shards that this node writes.", float64(status.Timers.GetPending()))
+	s.gauge("timers_overdue", "Those of them that have been due for over a second.", float64(status.Timers.GetOverdue()))
+	s.gauge("timers_overdue_seconds", "How long the oldest of those has been due.", float64(status.Timers.GetOverdueMs())/1000)
 	for name, help := range workCounters {
 		s.counter(name, help, float64(status.Counters[name]))
 	}
