@@ -43,6 +43,7 @@ In the simulator, with one of five machines at 0.45 of the speed, or three at 0.
 | --- | --- | --- |
 | An eased node took load back whenever it was no more strained than the giver. | In the simulator its shards went from 12 to 3, 8, 3 and 6 in two minutes. | The margin of 0.2. |
 | A step could leave the taker nearly as strained as the giver had been, and each second of rationing counted. | In a model of equal machines at 75%, up to 18 plans moved writers in 20 minutes. | No change of roles, and only rationing for most of a window counts. At most 4 plans. |
+| The strain was fitted to the requests alone, but the loads of a plan include an amount for each idle shard. | On real nodes, a plan at a quiet start gave one node over half of the load. | Both count load in the same way. |
 | Following was taken to cost a third of writing, and a node with little time in turns to have room. | Five real nodes with one full core each spend under half of it in turns. They passed load round, with 102 changes of epoch in 48 s. | 0.15, and the strain of being busy. |
 
 A node still follows as many shards as before, so one that is too slow even for that is not helped. A new leader forgets which nodes were eased.

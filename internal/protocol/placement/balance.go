@@ -52,7 +52,7 @@ func (b *Balancer) restart(now time.Duration, shards int) {
 // tallyOf needs a window to have begun.
 func (b *Balancer) tallyOf(id shardmap.NodeID) *tally {
 	if b.nodes[id] == nil {
-		b.nodes[id] = new(tally)
+		b.nodes[id] = &tally{wrote: map[record.ShardID]int{}}
 	}
 	return b.nodes[id]
 }
@@ -75,7 +75,7 @@ func (b *Balancer) Add(from shardmap.NodeID, report peer.LoadReport) {
 	writer.reports++
 	for _, load := range report.Shards {
 		if int(load.Shard) < len(b.requests) {
-			writer.written += float64(load.Requests) / report.Over.Seconds()
+			writer.wrote[load.Shard]++
 			b.requests[load.Shard] += load.Requests
 			b.measured[load.Shard] += report.Over
 			b.squares[load.Shard] += math.Pow(float64(load.Requests), 2) / report.Over.Seconds()
@@ -105,8 +105,9 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 	if slices.Min(b.measured) == 0 {
 		return nil // Some shard had no writer, so its load is not known.
 	}
-	strains, total := b.strains(m)
-	plan, eased := Balance(m, b.loads(), strains, b.Zones)
+	loads := b.loads()
+	strains, total := b.strains(m, loads)
+	plan, eased := Balance(m, loads, strains, b.Zones)
 	givesBack := slices.ContainsFunc(plan, func(r shardmap.Reorder) bool {
 		return r.Homes[0] != m.Shards[r.Shard].Homes[0] && b.easedAt[r.Homes[0]] > 0
 	})
@@ -126,10 +127,10 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 
 // strains returns those of the nodes that were measured in most of the window, and the cluster's requests a second.
 // It forgets the easing of nodes that have left, or that was for a load which has passed.
-func (b *Balancer) strains(m *shardmap.Map) (strains Strains, total float64) {
+func (b *Balancer) strains(m *shardmap.Map, loads []float64) (strains Strains, total float64) {
 	replicated := map[shardmap.NodeID]float64{}
 	for id, s := range m.Shards {
-		rate := float64(b.requests[id]) / b.measured[id].Seconds()
+		rate := idleLoad + loads[id]
 		total += rate
 		for _, home := range s.Homes {
 			replicated[home] += rate
@@ -142,7 +143,7 @@ func (b *Balancer) strains(m *shardmap.Map) (strains Strains, total float64) {
 			easedAt[member.ID] = at
 		}
 		if t := b.tallyOf(member.ID); t.samples > most && t.reports > most {
-			strains[member.ID] = t.fit(replicated[member.ID])
+			strains[member.ID] = t.fit(loads, replicated[member.ID])
 			strains[member.ID].Eased = easedAt[member.ID] > 0
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -31,8 +32,8 @@ type tally struct {
 	// use is the sum of so many samples, in some of which it was at least busy, or behind.
 	use             float64
 	samples, busy, behind int
-	// written is the sum of the requests a second in so many reports.
-	written float64
+	// wrote says in how many of its reports it was each shard's writer.
+	wrote map[record.ShardID]int
 	reports int
 }
 
@@ -66,8 +67,12 @@ type Strain struct {
 type Strains map[shardmap.NodeID]*Strain
 
 // fit returns the Strain of a node whose shards, written or followed, had so many requests a second.
-func (t *tally) fit(replicated float64) *Strain {
-	strain, written := t.use/float64(t.samples), t.written/float64(t.reports)
+// It counts load just as Balance does, idleLoad included, or a quiet node would seem to be swamped by that.
+func (t *tally) fit(loads []float64, replicated float64) *Strain {
+	strain, written := t.use/float64(t.samples), 0.0
+	for shard, load := range loads {
+		written += (idleLoad + load) * float64(t.wrote[record.ShardID(shard)]) / float64(t.reports)
+	}
 	switch {
 	case 2*t.behind > t.samples:
 		strain += behindStrain

@@ -99,6 +99,17 @@ func TestLoadLeavesSlowMachinesAndStaysAway(t *testing.T) {
 	}
 }
 
+// Their time goes on other things than requests, such as a start.
+func TestQuietMachinesKeepEqualShares(t *testing.T) {
+	f := newFleet(1, 0.1, 0.5, 1, 1, 2, 2)
+	for id := range f.loads {
+		f.loads[id] = 10
+	}
+	if moves := f.run(time.Minute); moves > 0 {
+		t.Errorf("writers moved %d times", moves)
+	}
+}
+
 func TestASlowMachineInheritsLittle(t *testing.T) {
 	f := newFleet(1, 0.55, 0.5, 1, 1, 1, 1)
 	f.run(2 * time.Minute)
