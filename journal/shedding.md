@@ -43,3 +43,5 @@ All four are reasoned. The two overload workloads now have `shed_after`, since t
 ## What is left
 
 gRPC callers and the packages have no such option. A bulk producer whose share is under `MaxPendingBytes` in each timeout, about 1 MB/s by default, still has appends time out.
+
+**A default was looked for again, and not found.** After a burst, a backlog can go in 3 s only if most of it is refused. So a default must pick whom to refuse, and the library sees the same calls from a caller that can wait and from one that can't, even if it blocks both for a moment. Refusing only what would time out anyway leaves a line that is still a whole timeout long. Serving the newest streams first breaks the order of a producer's sequence in each shard. These too are reasoned, and nothing was built.
