@@ -89,7 +89,8 @@ func (s *Strain) at(load float64) float64 { return s.Base + s.Slope*load }
 // allows reports whether a shard's load may move for the sake of equal shares.
 func (ss Strains) allows(load float64, from, to shardmap.NodeID, loads map[shardmap.NodeID]float64) bool {
 	giver, taker := ss[from], ss[to]
-	if giver == nil || taker == nil {
+	// A node that writes little seems to pay dearly for each request, so a prediction alone refuses nothing.
+	if giver == nil || taker == nil || (!taker.Eased && taker.at(loads[to]) <= easyStrain) {
 		return true
 	}
 	limit := max(giver.at(loads[from]-load), easyStrain)

@@ -110,6 +110,26 @@ func TestQuietMachinesKeepEqualShares(t *testing.T) {
 	}
 }
 
+func TestNodesThatOnlyFollowTakeAHotShard(t *testing.T) {
+	m := found(rand.New(rand.NewPCG(1, 0)), 3)
+	loads, writer, hot := make([]float64, shards), m.Members[0].ID, 0
+	crowded := &tally{use: 0.5, samples: 1, reports: 1, wrote: map[record.ShardID]int{}}
+	for id, s := range m.Shards {
+		if s.Homes[0] == writer && hot < 2 {
+			loads[id], crowded.wrote[record.ShardID(id)] = 50_000, 1
+			hot++
+		}
+	}
+	strains := Strains{writer: crowded.fit(loads, 100_000)}
+	for _, other := range m.Members[1:] {
+		strains[other.ID] = (&tally{use: 0.25, samples: 1, reports: 1}).fit(loads, 100_000)
+	}
+	plan, _ := Balance(m, loads, strains, nil)
+	if got := busiest(apply(m, plan), loads, 0); got > 1.5 {
+		t.Errorf("the busiest node has %.2f times the mean", got)
+	}
+}
+
 func TestASlowMachineInheritsLittle(t *testing.T) {
 	f := newFleet(1, 0.55, 0.5, 1, 1, 1, 1)
 	f.run(2 * time.Minute)
