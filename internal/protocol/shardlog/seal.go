@@ -23,7 +23,7 @@ func (s *Shard) sendSeals() {
 		lane = peer.Replication
 	}
 	for _, replica := range s.segment.Replicas {
-		if s.log.detector.View().Reachable(replica.Node) {
+		if s.log.detector.View().Reachable(replica.Node) && !s.sealsItselfLater(replica) {
 			e := s.log.ToNode(replica.Node, lane)
 			e.Seals = append(e.Seals, s.at())
 			s.shareTail(e, replica.Node)
@@ -42,6 +42,10 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		s.store() // The records that came with the seal.
 	}
 	s.seal(at.Epoch)
+	if current {
+		s.agreement.withdrawn = true // The answer may say that it has accepted nothing.
+		s.claimForWriter()
+	}
 	if !current && at.Epoch == s.Info().RebuiltIn && s.foundEpoch == 0 {
 		s.findEpoch(func() { s.onSeal(from, at) })
 		return
@@ -62,12 +66,14 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			sealed.DoubtedAt = s.log.UnixSeconds() // Nothing on a disk tells a restart from a snapshot that was put back.
 		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
+		sealed.Accepted = s.log.store.Accepted(s.ID, at.Epoch)
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
 		if !sealed.Sure && at.Epoch == s.Info().RebuiltIn {
 			sealed.Checkpointed = s.foundApplied
 		}
 		if s.isReplica && at == s.at() {
 			sealed.Tail, sealed.Commit = s.tail, max(sealed.Commit, s.commit)
+			sealed.Granted = s.writer != nil && s.writer.grants.mayBeUsed()
 		}
 		e := s.log.To(from.Addr, peer.Control)
 		e.Sealed = append(e.Sealed, sealed)
@@ -165,6 +171,7 @@ func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	if !named || r == nil || m.At != s.at() {
 		return
 	}
+	wasPutOff := s.sealsItselfLater(s.log.Self())
 	switch earlier := replyOf(r.answers, from.Node); {
 	case earlier == nil:
 		r.answers = append(r.answers, Reply{from.Replica(), m})
@@ -177,7 +184,7 @@ func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 		if len(m.Held.Gaps(r.tail)) == 0 {
 			s.addHolder(from.Node)
 		}
-	} else if !s.stalled() {
+	} else if !s.stalled() || wasPutOff {
 		s.press(s.log.Now())
 	}
 }
