@@ -112,8 +112,7 @@
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
-// To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
-// if its pulse comes first. Do that only at a node that has kept you for 10 s.
+// To move sooner, keep a call of Standby at another node, and go there when it says take_over.
 // If you may read more slowly than the pulse comes, outcomes would wait behind it. So give your
 // pipeline the metadata "tideline-quiet": it then leaves out the messages that say nothing new.
 // Take the pulse from an idle pipeline on the same connection, and ignore that one's cut_off.
@@ -302,7 +301,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type AppendRequest struct {
@@ -1066,6 +1065,11 @@ type Outcomes struct {
 	// The node's own address, set in a pipeline's first message. By it, a caller behind one address can
 	// tell whether two connections have reached the same node. Release 0.4.0 leaves it empty.
 	Node string `protobuf:"bytes,190,opt,name=node,proto3" json:"node,omitempty"`
+	// The address of each member, set with each mark. Behind a balancer you may be unable to reach them.
+	Members []string `protobuf:"bytes,191,rep,name=members,proto3" json:"members,omitempty"`
+	// Set now and then, on one AppendPipeline at a time: how many of those the node has. To spread the load,
+	// give it to Standby at some other node, and move there if the first answer says take_over.
+	Callers uint32 `protobuf:"varint,192,opt,name=callers,proto3" json:"callers,omitempty"`
 	// Unless it is 0, the node is short of packets or CPU. After a message of appends that is under 16 KiB,
 	// wait so many microseconds before the next, and send together what has gathered. Outcomes may wait as long for each other.
 	SpacingUs     uint32 `protobuf:"varint,50,opt,name=spacing_us,json=spacingUs,proto3" json:"spacing_us,omitempty"`
@@ -1150,6 +1154,20 @@ func (x *Outcomes) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Outcomes) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Outcomes) GetCallers() uint32 {
+	if x != nil {
+		return x.Callers
+	}
+	return 0
 }
 
 func (x *Outcomes) GetSpacingUs() uint32 {
@@ -1890,6 +1908,196 @@ func (x *DeleteStreamRequest) GetForce() bool {
 	return false
 }
 
+type WatchManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1000. One for a watch that has ended is ignored.
+	Changes       []*WatchManyRequest_Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyRequest) Reset() {
+	*x = WatchManyRequest{}
+	mi := &file_api_tideline_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyRequest) ProtoMessage() {}
+
+func (x *WatchManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyRequest.ProtoReflect.Descriptor instead.
+func (*WatchManyRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WatchManyRequest) GetChanges() []*WatchManyRequest_Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type WatchManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A watch has one at most.
+	Parts         []*WatchManyResponse_Part `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyResponse) Reset() {
+	*x = WatchManyResponse{}
+	mi := &file_api_tideline_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyResponse) ProtoMessage() {}
+
+func (x *WatchManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyResponse.ProtoReflect.Descriptor instead.
+func (*WatchManyResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WatchManyResponse) GetParts() []*WatchManyResponse_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type StandbyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that you use, as in Outcomes.node.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// From that node's Outcomes, or 0.
+	Callers       uint32 `protobuf:"varint,2,opt,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyRequest) Reset() {
+	*x = StandbyRequest{}
+	mi := &file_api_tideline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyRequest) ProtoMessage() {}
+
+func (x *StandbyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyRequest.ProtoReflect.Descriptor instead.
+func (*StandbyRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StandbyRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *StandbyRequest) GetCallers() uint32 {
+	if x != nil {
+		return x.Callers
+	}
+	return 0
+}
+
+type StandbyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Move your work here. In the first answer it says that this node has far fewer callers. In a later one it says
+	// that your node has fallen silent since you called, both for this node and for another.
+	TakeOver      bool `protobuf:"varint,1,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyResponse) Reset() {
+	*x = StandbyResponse{}
+	mi := &file_api_tideline_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyResponse) ProtoMessage() {}
+
+func (x *StandbyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyResponse.ProtoReflect.Descriptor instead.
+func (*StandbyResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StandbyResponse) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Source:
@@ -1933,7 +2141,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2153,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2166,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetSource() isWatchRequest_Source {
@@ -2142,7 +2350,7 @@ type Subset struct {
 
 func (x *Subset) Reset() {
 	*x = Subset{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2362,7 @@ func (x *Subset) String() string {
 func (*Subset) ProtoMessage() {}
 
 func (x *Subset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2375,7 @@ func (x *Subset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subset.ProtoReflect.Descriptor instead.
 func (*Subset) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Subset) GetKey() string {
@@ -2237,7 +2445,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2457,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2470,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -2452,7 +2660,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2672,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2685,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Registration) GetService() string {
@@ -2601,7 +2809,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2821,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2834,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -2689,7 +2897,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2909,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2922,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -2747,7 +2955,7 @@ type DrainInstanceRequest struct {
 
 func (x *DrainInstanceRequest) Reset() {
 	*x = DrainInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2967,7 @@ func (x *DrainInstanceRequest) String() string {
 func (*DrainInstanceRequest) ProtoMessage() {}
 
 func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2980,7 @@ func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainInstanceRequest.ProtoReflect.Descriptor instead.
 func (*DrainInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DrainInstanceRequest) GetService() string {
@@ -2824,7 +3032,7 @@ type EvictInstanceRequest struct {
 
 func (x *EvictInstanceRequest) Reset() {
 	*x = EvictInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3044,7 @@ func (x *EvictInstanceRequest) String() string {
 func (*EvictInstanceRequest) ProtoMessage() {}
 
 func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3057,7 @@ func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictInstanceRequest.ProtoReflect.Descriptor instead.
 func (*EvictInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EvictInstanceRequest) GetService() string {
@@ -2894,7 +3102,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3114,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3127,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -2958,7 +3166,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3178,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3191,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 type RenewManyRequest struct {
@@ -2998,7 +3206,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3218,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3231,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -3053,7 +3261,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3273,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3286,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -3125,7 +3333,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3345,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3358,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -3261,7 +3469,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3481,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3494,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -3367,7 +3575,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3587,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3600,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -3453,7 +3661,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3673,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3686,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -3502,7 +3710,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3722,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3735,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -3561,7 +3769,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3781,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3794,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -3633,7 +3841,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3853,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3866,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3793,7 +4001,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +4013,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +4026,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Problem) GetKind() string {
@@ -3854,7 +4062,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4074,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4087,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HotStream) GetStream() string {
@@ -3917,7 +4125,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4137,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4150,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4002,7 +4210,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4222,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4235,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4101,7 +4309,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4321,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4334,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4221,7 +4429,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4441,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4454,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -4462,7 +4670,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4682,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4695,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -4515,7 +4723,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4735,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4748,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -4664,7 +4872,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +4884,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +4897,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Group) GetGroup() string {
@@ -4742,7 +4950,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4962,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4975,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 type ConsumeRequest struct {
@@ -4800,7 +5008,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +5020,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +5033,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -4938,7 +5146,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5158,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5171,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Batch) GetMember() string {
@@ -5046,7 +5254,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5266,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5279,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5119,7 +5327,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5339,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5352,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5167,7 +5375,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5387,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5400,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -5245,7 +5453,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5465,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5478,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -5293,7 +5501,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5513,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5526,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -5379,7 +5587,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5599,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +5612,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -5485,7 +5693,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5705,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +5718,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -5564,7 +5772,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +5784,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +5797,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -5636,7 +5844,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5856,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5869,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -5689,7 +5897,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5909,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5922,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -5764,7 +5972,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +5984,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +5997,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -5822,7 +6030,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +6042,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +6055,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -5870,7 +6078,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +6090,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +6103,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -5935,7 +6143,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6155,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6168,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6054,7 +6262,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6274,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6287,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6126,7 +6334,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6138,7 +6346,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6151,7 +6359,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6172,7 +6380,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6392,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6405,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -6230,7 +6438,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6242,7 +6450,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6255,7 +6463,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Value) GetKey() string {
@@ -6302,7 +6510,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6522,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6535,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -6366,7 +6574,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6378,7 +6586,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6391,7 +6599,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -6514,7 +6722,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +6734,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +6747,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -6647,7 +6855,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6659,7 +6867,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6672,7 +6880,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 type NamespacesRequest struct {
@@ -6685,7 +6893,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6697,7 +6905,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6710,7 +6918,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -6732,7 +6940,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6952,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +6965,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -6804,7 +7012,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +7024,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +7037,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -6916,6 +7124,157 @@ func (x *ArchiveStatus) GetFinished() bool {
 	return false
 }
 
+type WatchManyRequest_Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// You choose it. It must differ from that of every other watch of the call.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Begins the watch. The time of this message counts as that of its call, as for as_of_ms.
+	Start *WatchRequest `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Adds to its credit, which begins at 0. It is sent events while that is above 0, and each takes off
+	// about its size in bytes. So begin with what you are willing to hold, and give back each cost once you have read those events.
+	Credit uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Ends the watch. Some of its events may still come.
+	Stop          bool `protobuf:"varint,4,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyRequest_Change) Reset() {
+	*x = WatchManyRequest_Change{}
+	mi := &file_api_tideline_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyRequest_Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyRequest_Change) ProtoMessage() {}
+
+func (x *WatchManyRequest_Change) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyRequest_Change.ProtoReflect.Descriptor instead.
+func (*WatchManyRequest_Change) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{20, 0}
+}
+
+func (x *WatchManyRequest_Change) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WatchManyRequest_Change) GetStart() *WatchRequest {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WatchManyRequest_Change) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *WatchManyRequest_Change) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+type WatchManyResponse_Part struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Events []*Event               `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// What these events have taken of the watch's credit.
+	Cost uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Unless it is 0, the watch has ended after these events, as a call of Watch would have with this gRPC code.
+	Code          uint32 `protobuf:"varint,4,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyResponse_Part) Reset() {
+	*x = WatchManyResponse_Part{}
+	mi := &file_api_tideline_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyResponse_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyResponse_Part) ProtoMessage() {}
+
+func (x *WatchManyResponse_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyResponse_Part.ProtoReflect.Descriptor instead.
+func (*WatchManyResponse_Part) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *WatchManyResponse_Part) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WatchManyResponse_Part) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *WatchManyResponse_Part) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *WatchManyResponse_Part) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *WatchManyResponse_Part) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -6930,7 +7289,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6942,7 +7301,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6955,7 +7314,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7006,7 +7365,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7018,7 +7377,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7031,7 +7390,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -7098,7 +7457,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7110,7 +7469,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7123,7 +7482,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -7173,7 +7532,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7185,7 +7544,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7198,7 +7557,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -7260,7 +7619,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7631,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7644,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -7393,7 +7752,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7764,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7777,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -7473,7 +7832,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7485,7 +7844,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7498,7 +7857,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -7575,7 +7934,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7587,7 +7946,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7600,7 +7959,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -7642,7 +8001,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7654,7 +8013,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7667,7 +8026,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -7700,7 +8059,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7712,7 +8071,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7725,7 +8084,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -7773,7 +8132,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7785,7 +8144,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7798,7 +8157,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -7880,7 +8239,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"\xf3\x01\n" +
+	"\b_sent_ms\"\xa9\x02\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12!\n" +
@@ -7888,7 +8247,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
 	"\acluster\x18Q \x01(\tR\acluster\x12\x17\n" +
 	"\aunix_ms\x18R \x01(\x03R\x06unixMs\x12\x13\n" +
-	"\x04node\x18\xbe\x01 \x01(\tR\x04node\x12\x1d\n" +
+	"\x04node\x18\xbe\x01 \x01(\tR\x04node\x12\x19\n" +
+	"\amembers\x18\xbf\x01 \x03(\tR\amembers\x12\x19\n" +
+	"\acallers\x18\xc0\x01 \x01(\rR\acallers\x12\x1d\n" +
 	"\n" +
 	"spacing_us\x182 \x01(\rR\tspacingUs\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
@@ -7946,7 +8307,27 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\xd1\x03\n" +
+	"\x05_seen\"\xc9\x01\n" +
+	"\x10WatchManyRequest\x12>\n" +
+	"\achanges\x18\x01 \x03(\v2$.tideline.v1.WatchManyRequest.ChangeR\achanges\x1au\n" +
+	"\x06Change\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x05start\x18\x02 \x01(\v2\x19.tideline.v1.WatchRequestR\x05start\x12\x16\n" +
+	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x12\n" +
+	"\x04stop\x18\x04 \x01(\bR\x04stop\"\xd5\x01\n" +
+	"\x11WatchManyResponse\x129\n" +
+	"\x05parts\x18\x01 \x03(\v2#.tideline.v1.WatchManyResponse.PartR\x05parts\x1a\x84\x01\n" +
+	"\x04Part\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
+	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\rR\x04cost\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\">\n" +
+	"\x0eStandbyRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\acallers\x18\x02 \x01(\rR\acallers\".\n" +
+	"\x0fStandbyResponse\x12\x1b\n" +
+	"\ttake_over\x18\x01 \x01(\bR\btakeOver\"\xd1\x03\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -8501,7 +8882,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\xff\x18\n" +
+	"\x04TRIM\x10\x022\x9d\x1a\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -8511,7 +8892,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"TrimStream\x12\x1e.tideline.v1.TrimStreamRequest\x1a\x1a.tideline.v1.WriteResponse\x12L\n" +
 	"\fDeleteStream\x12 .tideline.v1.DeleteStreamRequest\x1a\x1a.tideline.v1.WriteResponse\x128\n" +
-	"\x05Watch\x12\x19.tideline.v1.WatchRequest\x1a\x12.tideline.v1.Event0\x01\x12G\n" +
+	"\x05Watch\x12\x19.tideline.v1.WatchRequest\x1a\x12.tideline.v1.Event0\x01\x12R\n" +
+	"\rWatchPipeline\x12\x1d.tideline.v1.WatchManyRequest\x1a\x1e.tideline.v1.WatchManyResponse(\x010\x01\x12H\n" +
+	"\aStandby\x12\x1b.tideline.v1.StandbyRequest\x1a\x1c.tideline.v1.StandbyResponse(\x010\x01\x12G\n" +
 	"\bRegister\x12\x1c.tideline.v1.RegisterRequest\x1a\x1d.tideline.v1.RegisterResponse\x12>\n" +
 	"\x05Renew\x12\x19.tideline.v1.LeaseRequest\x1a\x1a.tideline.v1.RenewResponse\x12A\n" +
 	"\tRenewMany\x12\x1d.tideline.v1.RenewManyRequest\x1a\x15.tideline.v1.Outcomes\x12I\n" +
@@ -8572,7 +8955,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -8596,240 +8979,254 @@ var file_api_tideline_proto_goTypes = []any{
 	(*StreamInfo)(nil),                  // 19: tideline.v1.StreamInfo
 	(*TrimStreamRequest)(nil),           // 20: tideline.v1.TrimStreamRequest
 	(*DeleteStreamRequest)(nil),         // 21: tideline.v1.DeleteStreamRequest
-	(*WatchRequest)(nil),                // 22: tideline.v1.WatchRequest
-	(*Subset)(nil),                      // 23: tideline.v1.Subset
-	(*Event)(nil),                       // 24: tideline.v1.Event
-	(*Registration)(nil),                // 25: tideline.v1.Registration
-	(*RegisterRequest)(nil),             // 26: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),            // 27: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),        // 28: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),        // 29: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),                // 30: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),               // 31: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),            // 32: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),               // 33: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),             // 34: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),            // 35: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),           // 36: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),           // 37: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),          // 38: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),               // 39: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),              // 40: tideline.v1.StatusResponse
-	(*Problem)(nil),                     // 41: tideline.v1.Problem
-	(*HotStream)(nil),                   // 42: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 43: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 44: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 45: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 46: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),               // 47: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 48: tideline.v1.BackupPart
-	(*Group)(nil),                       // 49: tideline.v1.Group
-	(*GroupChanged)(nil),                // 50: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 51: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 52: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 53: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 54: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 55: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 56: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 57: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 58: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 59: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 60: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 61: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 62: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 63: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 64: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 65: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 66: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 67: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 68: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 69: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 70: tideline.v1.Value
-	(*Values)(nil),                      // 71: tideline.v1.Values
-	(*Namespace)(nil),                   // 72: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 73: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 74: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 75: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 76: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 77: tideline.v1.ArchiveStatus
-	nil,                                 // 78: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                 // 79: tideline.v1.Event.HeadersEntry
-	nil,                                 // 80: tideline.v1.Registration.MetaEntry
-	nil,                                 // 81: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 82: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 83: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 84: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 85: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 86: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 87: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 88: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 89: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 90: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 91: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 92: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 93: tideline.v1.LockQueue.Holder
+	(*WatchManyRequest)(nil),            // 22: tideline.v1.WatchManyRequest
+	(*WatchManyResponse)(nil),           // 23: tideline.v1.WatchManyResponse
+	(*StandbyRequest)(nil),              // 24: tideline.v1.StandbyRequest
+	(*StandbyResponse)(nil),             // 25: tideline.v1.StandbyResponse
+	(*WatchRequest)(nil),                // 26: tideline.v1.WatchRequest
+	(*Subset)(nil),                      // 27: tideline.v1.Subset
+	(*Event)(nil),                       // 28: tideline.v1.Event
+	(*Registration)(nil),                // 29: tideline.v1.Registration
+	(*RegisterRequest)(nil),             // 30: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),            // 31: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),        // 32: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),        // 33: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),                // 34: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),               // 35: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),            // 36: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),               // 37: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),             // 38: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 39: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),           // 40: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),           // 41: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),          // 42: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),               // 43: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),              // 44: tideline.v1.StatusResponse
+	(*Problem)(nil),                     // 45: tideline.v1.Problem
+	(*HotStream)(nil),                   // 46: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 47: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 48: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 49: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 50: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),               // 51: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 52: tideline.v1.BackupPart
+	(*Group)(nil),                       // 53: tideline.v1.Group
+	(*GroupChanged)(nil),                // 54: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 55: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 56: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 57: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 58: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 59: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 60: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 61: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 62: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 63: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 64: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 65: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 66: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 67: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 68: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 69: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 70: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 71: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 72: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 73: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 74: tideline.v1.Value
+	(*Values)(nil),                      // 75: tideline.v1.Values
+	(*Namespace)(nil),                   // 76: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 77: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 78: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 79: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 80: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 81: tideline.v1.ArchiveStatus
+	nil,                                 // 82: tideline.v1.AppendRequest.HeadersEntry
+	(*WatchManyRequest_Change)(nil),     // 83: tideline.v1.WatchManyRequest.Change
+	(*WatchManyResponse_Part)(nil),      // 84: tideline.v1.WatchManyResponse.Part
+	nil,                                 // 85: tideline.v1.Event.HeadersEntry
+	nil,                                 // 86: tideline.v1.Registration.MetaEntry
+	nil,                                 // 87: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 88: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 89: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 90: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 91: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 92: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 93: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 94: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 95: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 96: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 97: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 98: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 99: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	78,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	25,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	82,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	29,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
 	2,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
 	13,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
 	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	24,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	28,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
 	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	23,  // 10: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
-	1,   // 11: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	25,  // 12: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	25,  // 13: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	79,  // 14: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	70,  // 15: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	80,  // 16: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	25,  // 17: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	10,  // 18: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	30,  // 19: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	25,  // 20: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	81,  // 21: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	23,  // 22: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	25,  // 23: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	3,   // 24: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	46,  // 25: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	41,  // 26: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	42,  // 27: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	72,  // 28: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	43,  // 29: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	44,  // 30: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	58,  // 31: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	45,  // 32: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	82,  // 33: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	77,  // 34: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	83,  // 35: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	84,  // 36: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	87,  // 37: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	89,  // 38: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 39: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	85,  // 40: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	90,  // 41: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	24,  // 42: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	92,  // 43: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	57,  // 44: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	58,  // 45: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	59,  // 46: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	93,  // 47: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 48: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 49: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	70,  // 50: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 51: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 52: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	72,  // 53: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	72,  // 54: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	86,  // 55: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	24,  // 56: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	88,  // 57: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 58: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 59: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 60: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	72,  // 61: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	91,  // 62: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 63: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 64: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 65: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 66: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 67: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 68: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 69: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	22,  // 70: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	26,  // 71: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	30,  // 72: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	32,  // 73: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	32,  // 74: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	33,  // 75: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	30,  // 76: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	28,  // 77: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	29,  // 78: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	34,  // 79: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	34,  // 80: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	36,  // 81: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	37,  // 82: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 83: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 84: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 85: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 86: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	73,  // 87: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	75,  // 88: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	39,  // 89: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	47,  // 90: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	51,  // 91: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	53,  // 92: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	55,  // 93: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	49,  // 94: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	49,  // 95: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	49,  // 96: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	49,  // 97: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	60,  // 98: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	60,  // 99: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	60,  // 100: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	62,  // 101: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	62,  // 102: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	64,  // 103: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	64,  // 104: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	66,  // 105: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	67,  // 106: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	68,  // 107: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	69,  // 108: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 109: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 110: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 111: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 112: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 113: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 114: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 115: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	24,  // 116: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	27,  // 117: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	31,  // 118: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 119: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 120: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 121: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 122: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 123: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 124: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	35,  // 125: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	35,  // 126: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 127: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	38,  // 128: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 129: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 130: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 131: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 132: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	74,  // 133: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	76,  // 134: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	40,  // 135: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	48,  // 136: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	52,  // 137: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	54,  // 138: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	56,  // 139: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	50,  // 140: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 141: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 142: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 143: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 144: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	61,  // 145: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	61,  // 146: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	63,  // 147: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 148: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	65,  // 149: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	65,  // 150: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 151: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 152: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	70,  // 153: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	71,  // 154: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	109, // [109:155] is the sub-list for method output_type
-	63,  // [63:109] is the sub-list for method input_type
-	63,  // [63:63] is the sub-list for extension type_name
-	63,  // [63:63] is the sub-list for extension extendee
-	0,   // [0:63] is the sub-list for field type_name
+	83,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
+	84,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
+	27,  // 12: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	1,   // 13: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	29,  // 14: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	29,  // 15: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	85,  // 16: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	74,  // 17: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	86,  // 18: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	29,  // 19: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	10,  // 20: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	34,  // 21: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	29,  // 22: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	87,  // 23: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	27,  // 24: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	29,  // 25: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	3,   // 26: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	50,  // 27: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	45,  // 28: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	46,  // 29: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	76,  // 30: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	47,  // 31: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	48,  // 32: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	62,  // 33: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	49,  // 34: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	88,  // 35: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	81,  // 36: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	89,  // 37: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	90,  // 38: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	93,  // 39: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	95,  // 40: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 41: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	91,  // 42: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	96,  // 43: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	28,  // 44: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	98,  // 45: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	61,  // 46: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	62,  // 47: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	63,  // 48: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	99,  // 49: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 50: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 51: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	74,  // 52: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 53: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 54: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	76,  // 55: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	26,  // 56: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
+	28,  // 57: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
+	76,  // 58: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	92,  // 59: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	28,  // 60: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	94,  // 61: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	94,  // 62: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	94,  // 63: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	94,  // 64: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	76,  // 65: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	97,  // 66: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 67: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 68: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 69: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 70: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 71: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 72: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 73: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	26,  // 74: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	22,  // 75: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
+	24,  // 76: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
+	30,  // 77: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	34,  // 78: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	36,  // 79: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	36,  // 80: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	37,  // 81: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	34,  // 82: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	32,  // 83: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	33,  // 84: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	38,  // 85: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	38,  // 86: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	40,  // 87: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	41,  // 88: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 89: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 90: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 91: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 92: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	77,  // 93: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	79,  // 94: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	43,  // 95: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	51,  // 96: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	55,  // 97: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	57,  // 98: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	59,  // 99: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	53,  // 100: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	53,  // 101: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	53,  // 102: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	53,  // 103: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	64,  // 104: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	64,  // 105: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	64,  // 106: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	66,  // 107: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	66,  // 108: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	68,  // 109: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	68,  // 110: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	70,  // 111: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	71,  // 112: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	72,  // 113: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	73,  // 114: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10,  // 115: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 116: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 117: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 118: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 119: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 120: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 121: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	28,  // 122: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	23,  // 123: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
+	25,  // 124: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
+	31,  // 125: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	35,  // 126: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 127: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 128: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 129: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 130: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 131: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 132: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	39,  // 133: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	39,  // 134: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 135: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	42,  // 136: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 137: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 138: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 139: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 140: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	78,  // 141: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	80,  // 142: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	44,  // 143: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	52,  // 144: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	56,  // 145: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	58,  // 146: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	60,  // 147: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	54,  // 148: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	54,  // 149: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	54,  // 150: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	54,  // 151: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	65,  // 152: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	65,  // 153: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	65,  // 154: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	67,  // 155: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 156: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	69,  // 157: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	69,  // 158: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 159: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 160: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	74,  // 161: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	75,  // 162: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	115, // [115:163] is the sub-list for method output_type
+	67,  // [67:115] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -8848,7 +9245,7 @@ func file_api_tideline_proto_init() {
 		(*ReadRequest_Shard)(nil),
 	}
 	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{
 		(*WatchRequest_Stream)(nil),
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
@@ -8856,17 +9253,17 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Streams)(nil),
 		(*WatchRequest_Values)(nil),
 	}
-	file_api_tideline_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[46].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[50].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -8874,31 +9271,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[72].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   92,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

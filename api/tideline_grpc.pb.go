@@ -112,8 +112,7 @@
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
-// To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
-// if its pulse comes first. Do that only at a node that has kept you for 10 s.
+// To move sooner, keep a call of Standby at another node, and go there when it says take_over.
 // If you may read more slowly than the pulse comes, outcomes would wait behind it. So give your
 // pipeline the metadata "tideline-quiet": it then leaves out the messages that say nothing new.
 // Take the pulse from an idle pipeline on the same connection, and ignore that one's cut_off.
@@ -162,6 +161,8 @@ const (
 	Tideline_TrimStream_FullMethodName     = "/tideline.v1.Tideline/TrimStream"
 	Tideline_DeleteStream_FullMethodName   = "/tideline.v1.Tideline/DeleteStream"
 	Tideline_Watch_FullMethodName          = "/tideline.v1.Tideline/Watch"
+	Tideline_WatchPipeline_FullMethodName  = "/tideline.v1.Tideline/WatchPipeline"
+	Tideline_Standby_FullMethodName        = "/tideline.v1.Tideline/Standby"
 	Tideline_Register_FullMethodName       = "/tideline.v1.Tideline/Register"
 	Tideline_Renew_FullMethodName          = "/tideline.v1.Tideline/Renew"
 	Tideline_RenewMany_FullMethodName      = "/tideline.v1.Tideline/RenewMany"
@@ -226,6 +227,13 @@ type TidelineClient interface {
 	// once each, and with no gap but after a RESYNC. It outlasts failovers. If the
 	// call itself breaks, call any node with the last cursor that you handled.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Event], error)
+	// WatchPipeline is Watch for many watches at once, with many events in a message. Each watch has its own
+	// rights, limits, credit and end, so none holds up another. The call and all its watches end when you
+	// close your side. Release 0.4.0 answers UNIMPLEMENTED: call Watch there.
+	WatchPipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchManyRequest, WatchManyResponse], error)
+	// Standby asks whether to leave another node for this one. It takes one request, answers at once, and
+	// ends after any answer with take_over. Any token may call it. Release 0.4.0 answers UNIMPLEMENTED.
+	Standby(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StandbyRequest, StandbyResponse], error)
 	// Register starts a lease on an instance's name. To replace a live one, see REVISIONS above.
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
 	// Renew keeps a lease for at least its TTL, counted from when you sent the
@@ -415,6 +423,32 @@ func (c *tidelineClient) Watch(ctx context.Context, in *WatchRequest, opts ...gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tideline_WatchClient = grpc.ServerStreamingClient[Event]
 
+func (c *tidelineClient) WatchPipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchManyRequest, WatchManyResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[2], Tideline_WatchPipeline_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchManyRequest, WatchManyResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_WatchPipelineClient = grpc.BidiStreamingClient[WatchManyRequest, WatchManyResponse]
+
+func (c *tidelineClient) Standby(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StandbyRequest, StandbyResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[3], Tideline_Standby_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StandbyRequest, StandbyResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_StandbyClient = grpc.BidiStreamingClient[StandbyRequest, StandbyResponse]
+
 func (c *tidelineClient) Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RegisterResponse)
@@ -447,7 +481,7 @@ func (c *tidelineClient) RenewMany(ctx context.Context, in *RenewManyRequest, op
 
 func (c *tidelineClient) RenewPipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RenewManyRequest, Outcomes], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[2], Tideline_RenewPipeline_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[4], Tideline_RenewPipeline_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -510,7 +544,7 @@ func (c *tidelineClient) Discover(ctx context.Context, in *DiscoverRequest, opts
 
 func (c *tidelineClient) DiscoverPages(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiscoverResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[3], Tideline_DiscoverPages_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[5], Tideline_DiscoverPages_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -619,7 +653,7 @@ func (c *tidelineClient) Status(ctx context.Context, in *StatusRequest, opts ...
 
 func (c *tidelineClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[4], Tideline_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[6], Tideline_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -638,7 +672,7 @@ type Tideline_BackupClient = grpc.ServerStreamingClient[BackupPart]
 
 func (c *tidelineClient) Consume(ctx context.Context, in *ConsumeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[5], Tideline_Consume_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[7], Tideline_Consume_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -777,7 +811,7 @@ func (c *tidelineClient) GetLock(ctx context.Context, in *GetLockRequest, opts .
 
 func (c *tidelineClient) WatchLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LockQueue], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[6], Tideline_WatchLock_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[8], Tideline_WatchLock_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -858,6 +892,13 @@ type TidelineServer interface {
 	// once each, and with no gap but after a RESYNC. It outlasts failovers. If the
 	// call itself breaks, call any node with the last cursor that you handled.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Event]) error
+	// WatchPipeline is Watch for many watches at once, with many events in a message. Each watch has its own
+	// rights, limits, credit and end, so none holds up another. The call and all its watches end when you
+	// close your side. Release 0.4.0 answers UNIMPLEMENTED: call Watch there.
+	WatchPipeline(grpc.BidiStreamingServer[WatchManyRequest, WatchManyResponse]) error
+	// Standby asks whether to leave another node for this one. It takes one request, answers at once, and
+	// ends after any answer with take_over. Any token may call it. Release 0.4.0 answers UNIMPLEMENTED.
+	Standby(grpc.BidiStreamingServer[StandbyRequest, StandbyResponse]) error
 	// Register starts a lease on an instance's name. To replace a live one, see REVISIONS above.
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
 	// Renew keeps a lease for at least its TTL, counted from when you sent the
@@ -978,6 +1019,12 @@ func (UnimplementedTidelineServer) DeleteStream(context.Context, *DeleteStreamRe
 }
 func (UnimplementedTidelineServer) Watch(*WatchRequest, grpc.ServerStreamingServer[Event]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedTidelineServer) WatchPipeline(grpc.BidiStreamingServer[WatchManyRequest, WatchManyResponse]) error {
+	return status.Error(codes.Unimplemented, "method WatchPipeline not implemented")
+}
+func (UnimplementedTidelineServer) Standby(grpc.BidiStreamingServer[StandbyRequest, StandbyResponse]) error {
+	return status.Error(codes.Unimplemented, "method Standby not implemented")
 }
 func (UnimplementedTidelineServer) Register(context.Context, *RegisterRequest) (*RegisterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Register not implemented")
@@ -1239,6 +1286,20 @@ func _Tideline_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tideline_WatchServer = grpc.ServerStreamingServer[Event]
+
+func _Tideline_WatchPipeline_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(TidelineServer).WatchPipeline(&grpc.GenericServerStream[WatchManyRequest, WatchManyResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_WatchPipelineServer = grpc.BidiStreamingServer[WatchManyRequest, WatchManyResponse]
+
+func _Tideline_Standby_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(TidelineServer).Standby(&grpc.GenericServerStream[StandbyRequest, StandbyResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_StandbyServer = grpc.BidiStreamingServer[StandbyRequest, StandbyResponse]
 
 func _Tideline_Register_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RegisterRequest)
@@ -2060,6 +2121,18 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Watch",
 			Handler:       _Tideline_Watch_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "WatchPipeline",
+			Handler:       _Tideline_WatchPipeline_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Standby",
+			Handler:       _Tideline_Standby_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "RenewPipeline",

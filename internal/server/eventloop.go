@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/server/gateway"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/poller"
 	"github.com/harborline/tideline/internal/server/stall"
@@ -66,6 +68,7 @@ type eventLoop struct {
 	clusterVersion atomic.Uint32
 	// lastReach is what a turn last found of the node's reach.
 	lastReach atomic.Pointer[timedReach]
+	standbys  gateway.Standbys
 	// tokensGoodUntil is the node's TokensGoodUntil, as of the last turn.
 	tokensGoodUntil atomic.Int64
 	// clockBase is the same for its ClockBase.
@@ -162,11 +165,13 @@ type timedReach struct {
 }
 
 func (l *eventLoop) noteReach(at time.Duration) {
-	last := l.lastReach.Load()
-	if at-last.at < timing.Tick {
+	last, reach := l.lastReach.Load(), l.node.Reach()
+	if !slices.Equal(reach.Silent, last.Silent) {
+		defer l.standbys.Tell(reach)
+	} else if at-last.at < timing.Tick {
 		return
 	}
-	found := &timedReach{l.node.Reach(), at, last.inTouchAt, last.strainedAt}
+	found := &timedReach{reach, at, last.inTouchAt, last.strainedAt}
 	if found.Strained {
 		found.strainedAt = at
 	}

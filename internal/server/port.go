@@ -37,6 +37,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	status := &statusCache{build: l.status}
 	l.recentStatus = status
 	service := gateway.New(c.Node.Addr, l.dialLocal, l.reach)
+	service.Standbys = &l.standbys
 	service.DialNode = c.dialGRPC
 	service.NoteMessage = (&pipelineMeter{loop: l}).noteMessage
 	service.ClusterVersion = func() api.ClusterVersion { return api.ClusterVersion(l.clusterVersion.Load()) }

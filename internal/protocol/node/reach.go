@@ -20,6 +20,8 @@ type Reach struct {
 	Strained bool
 	// Beyond lists the shards that it can't get served. They may be down, or work for other nodes.
 	Beyond []uint32
+	// Silent has the addresses of the members that neither it nor some second node hears.
+	Silent []string
 }
 
 // InTouch reports whether the node is as good a choice as any, for a caller whose work is not known.
@@ -35,6 +37,11 @@ func (n *Node) findReach() (r Reach) {
 	view := n.detector.View()
 	r.Minority = !hearsMost(view)
 	r.Beyond = n.shardsBeyond(view, !r.Minority)
+	for i := range view.Members {
+		if m := &view.Members[i]; m.Fault == health.Silent {
+			r.Silent = append(r.Silent, m.Addr)
+		}
+	}
 	slow := view.Member(view.Self).IsRelievedAs(health.Slow)
 	r.Strained = view.Overloaded()
 	behind := n.clientLag() > timing.LongestLag && !r.Strained

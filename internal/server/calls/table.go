@@ -24,6 +24,8 @@ var All = []*Call{
 	streaming("Watch", "GET /v1/watch", service.Watch, reads(func(r *api.WatchRequest) string {
 		return r.GetStream() + r.GetStreams() + r.GetService() + r.GetPrefix() + r.GetValues()
 	})),
+	pipeline("WatchPipeline", anyToken[*api.WatchManyRequest]), // Each of its watches is a call of Watch.
+	pipeline("Standby", anyToken[*api.StandbyRequest]),
 
 	unary("Register", "POST /v1/register", service.Register, writes(serviceOf[*api.RegisterRequest])),
 	unary("Renew", "POST /v1/renew", service.Renew, writes((*api.LeaseRequest).GetService)),

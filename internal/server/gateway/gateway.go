@@ -37,6 +37,8 @@ type Gateway struct {
 	ClusterVersion func() api.ClusterVersion
 	// NoteMessage counts a message of appends, and returns the node's spacing. It may be replaced before the first call.
 	NoteMessage func() time.Duration
+	// Standbys may be replaced before the first call.
+	Standbys *Standbys
 
 	addr string
 	dial func(*guard.Pass) clientcore.LocalConn
@@ -47,6 +49,7 @@ type Gateway struct {
 	endWatches, stop   context.CancelFunc
 	keeping            sync.WaitGroup
 	thaw               thaw
+	callers            callers
 
 	mu      sync.Mutex
 	tenants map[*guard.Pass]*tenant
@@ -54,7 +57,7 @@ type Gateway struct {
 
 // New returns the Gateway of the node at addr. dial begins a session with that node.
 func New(addr string, dial func(*guard.Pass) clientcore.LocalConn, reach func() node.Reach) *Gateway {
-	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}}
+	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}, Standbys: new(Standbys)}
 	g.ClusterVersion = func() api.ClusterVersion { return 0 }
 	g.NoteMessage = func() time.Duration { return 0 }
 	g.watching, g.endWatches = context.WithCancel(context.Background())

@@ -59,7 +59,14 @@ var (
 
 // AppendPipeline implements api.TidelineServer.
 func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
-	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
+	caller := g.callers.join()
+	defer caller.leave()
+	send := quietly(stream.Context(), stream.Send)
+	sendWithCount := func(m *api.Outcomes) error {
+		m.Callers = caller.turnToLook(time.Now())
+		return send(m)
+	}
+	return g.servePipeline(stream.Context(), sendWithCount, func(p *pipeline) error {
 		p.marking.Do(func() { go p.offerMarks() })
 		p.lateness.readyToRead(time.Now())
 		r, err := stream.Recv()
@@ -82,7 +89,7 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 
 // RenewPipeline implements api.TidelineServer.
 func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
-	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
+	return g.servePipeline(stream.Context(), quietly(stream.Context(), stream.Send), func(p *pipeline) error {
 		r, err := stream.Recv()
 		if err != nil {
 			return err
@@ -200,7 +207,6 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	}
 	defer g.leave(t)
 	p := newPipeline(ctx, g, t)
-	send = quietly(ctx, send)
 	received := make(chan error, 1)
 	go func() { received <- p.receiveAll(receive) }()
 
@@ -483,6 +489,9 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	}
 	if mark != nil { // Marks begin after connect.
 		message.Cluster = api.ClusterName(p.cluster.ID)
+		if cluster, err := p.client.Cluster(p.ctx); err == nil {
+			message.Members = cluster.Nodes
+		}
 	}
 	if len(results) == 0 {
 		message.UnixMs = time.Now().UnixMilli()

@@ -19,7 +19,7 @@ func quietly(ctx context.Context, send func(*api.Outcomes) error) func(*api.Outc
 	}
 	var cutOff, stillServes bool
 	return func(m *api.Outcomes) error {
-		if len(m.Outcomes) == 0 && m.Mark == nil && m.Node == "" && m.CutOff == cutOff && m.StillServes == stillServes {
+		if len(m.Outcomes) == 0 && m.Mark == nil && m.Node == "" && m.Callers == 0 && m.CutOff == cutOff && m.StillServes == stillServes {
 			return nil
 		}
 		cutOff = m.CutOff

@@ -72,15 +72,16 @@ func (c fakeConn) Send(r *api.Request) {
 }
 
 func (c fakeConn) Receive() ([]*api.Response, error) {
-	if answer, open := <-c.answers; open {
+	if answer := <-c.answers; answer != nil {
 		return []*api.Response{answer}, nil
 	}
 	return nil, io.EOF
 }
 
+// Close leaves the channel open, since a timer of the test's may still send an answer.
 func (c fakeConn) Close() {
 	c.node.sessions.Add(-1)
-	close(c.answers)
+	go func() { c.answers <- nil }()
 }
 
 func TestATokenHasOneSessionUntilItIsIdleOrRevoked(t *testing.T) {

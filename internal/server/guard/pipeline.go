@@ -43,7 +43,7 @@ func (f InFlight) Take(bytes int) error {
 // Give gives back what was taken.
 func (f InFlight) Give(bytes int) { f.hold.Give(bytes) }
 
-// Unsent charges the caller of one call for the requests in it whose outcomes it has yet to be sent. It is not safe for concurrent use.
+// Unsent charges the caller of one call for the outcomes or events that it has yet to be sent. It is not safe for concurrent use.
 type Unsent struct {
 	hold *Reservation
 	// charged is bytes, rounded down to a multiple of freeBytes, so that few changes take the lock that all callers share.
@@ -53,7 +53,7 @@ type Unsent struct {
 // NewUnsent takes the context of the call, with which the charge ends.
 func NewUnsent(ctx context.Context) *Unsent {
 	c := callOf(ctx)
-	u := &Unsent{hold: c.pass.NewReservation(Answers, c.evict)}
+	u := &Unsent{hold: c.pass.NewReservation(c.answersUse(), c.evict)}
 	context.AfterFunc(ctx, u.hold.Close)
 	return u
 }
