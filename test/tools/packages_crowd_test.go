@@ -14,15 +14,14 @@ var crowds = map[string]string{
 	"node": `import { setTimeout } from "node:timers/promises";
 import { Tideline } from "@harborline/tideline";
 const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
-const [client, { stream }] = [new Tideline({ timeoutMs: 60_000 }), Connection.prototype];
+const client = new Tideline({ timeoutMs: 60_000 });
 let [calls, unanswered, most] = [0, 0, 0];
-Connection.prototype.stream = async function* (call, timeoutMs, signal) {
-  if (!call.body.includes("crowd/")) return yield* stream.call(this, call, timeoutMs, signal);
-  for (const stuck = ++calls <= 64; stuck; await setTimeout(100)) yield { type: "WAITING" };
+Connection.prototype.watch = async function* () {
+  for (const stuck = ++calls <= 64; stuck; await setTimeout(100)) yield [{ type: "WAITING" }];
   most = Math.max(most, ++unanswered);
   await setTimeout(1);
   unanswered--;
-  yield { type: "PROGRESS" };
+  yield [{ type: "PROGRESS" }];
 };
 let begun = 0;
 for (let i = 0; i < 300; i++) {
@@ -35,20 +34,20 @@ process.exit();`,
 from tideline import Event, Tideline
 from tideline._connection import Connection
 calls = unanswered = most = 0
-async def stream(*_):
+async def watch(*_):
     global calls, unanswered, most
     calls += 1
     stuck = calls <= 64
     while stuck:
-        yield Event(type=Event.WAITING)
+        yield [Event(type=Event.WAITING)]
         await asyncio.sleep(0.1)
     unanswered += 1
     most = max(most, unanswered)
     await asyncio.sleep(0.001)
     unanswered -= 1
-    yield Event(type=Event.PROGRESS)
+    yield [Event(type=Event.PROGRESS)]
 async def main():
-    Connection.stream, client, begun = stream, Tideline(timeout=60), 0
+    Connection.watch, client, begun = watch, Tideline(timeout=60), 0
     watches = [client.watch(f"crowd/{i}", since="oldest") for i in range(300)]
     for first, _ in zip(asyncio.as_completed([asyncio.ensure_future(anext(one)) for one in watches]), range(300 - 64)):
         begun += (await first).type == Event.PROGRESS

@@ -11,7 +11,7 @@ import time
 import unittest
 import uuid
 from datetime import timedelta
-from functools import partial
+from functools import partial, partialmethod
 from unittest import mock
 
 from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
@@ -19,6 +19,7 @@ from tideline._clock import NodeClock
 from tideline._cluster import Cluster
 from tideline._connection import Connection
 from tideline._errors import from_code
+from tideline._threaded import ThreadedConnection
 
 BRIEF_MEMBER = """import asyncio, sys, tideline
 async def main(group, ending):
@@ -139,22 +140,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertRaisesRegex(RefusedError, "await the first event", self.client.watch, self.name, since=since)
 
     async def test_a_watch_that_is_closed_unread_holds_no_append_and_keeps_no_call(self):
-        stream, called, closed = Connection.stream, asyncio.Queue(), asyncio.Queue()
+        called, closed = asyncio.Queue(), asyncio.Queue()
 
         async def answers(kind):
             try:
                 called.put_nowait(kind)
-                yield Event(type=kind)
+                yield [Event(type=kind)]
                 await asyncio.Future()
             finally:
                 closed.put_nowait(kind)
 
         for kind in Event.PAGE, Event.PROGRESS:  # Only the second begins a watch.
-
-            def stand_in(node, method, *rest, kind=kind):
-                return answers(kind) if method == "Watch" else stream(node, method, *rest)
-
-            with mock.patch.object(Connection, "stream", stand_in):
+            with mock.patch.object(Connection, "watch", lambda *_, kind=kind: answers(kind)):
                 events = self.client.watch(self.name)
                 await asyncio.wait_for(called.get(), 60)
                 await events.aclose()
@@ -162,17 +159,17 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 self.assertEqual(closed.get_nowait(), kind)
 
     async def test_a_watch_without_a_cursor_misses_no_append_though_its_call_is_slow_to_arrive(self):
-        stream = Connection.stream
+        watch = Connection.watch
 
         async def slow(*arguments):
             await asyncio.wait([early], timeout=1)  # It ends sooner only if the append overtakes the watch.
             await asyncio.sleep(0.05)
-            async with contextlib.aclosing(stream(*arguments)) as answers:
+            async with contextlib.aclosing(watch(*arguments)) as answers:
                 async for answer in answers:
                     yield answer
 
         await self.client.append(f"{self.name}/other", "connected")
-        with mock.patch.object(Connection, "stream", slow):
+        with mock.patch.object(Connection, "watch", slow):
             async with contextlib.aclosing(self.client.watch(self.name)) as events:
                 first = asyncio.ensure_future(anext(events))
                 early = self.client.append(self.name, "early")
@@ -204,7 +201,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_duration_counts_from_the_call_though_that_is_slow_to_arrive(self):
         client, stream, handled = self.client, f"{self.name}/s", asyncio.Queue()
-        unary, answers, began = Connection.unary, Connection.stream, time.monotonic()
+        unary, began = Connection.unary, time.monotonic()
         await client.append(stream, "inside")
         window = math.ceil(time.monotonic() - began) + 1
         since, arrival = f"{window}s", time.monotonic() + window + 0.1
@@ -213,13 +210,14 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.sleep(arrival - time.monotonic())
             return await unary(*arguments)
 
-        async def slow_answers(*arguments):
+        async def slow_answers(node, answers, *arguments):
             await asyncio.sleep(arrival - time.monotonic())
-            async with contextlib.aclosing(answers(*arguments)) as each:
+            async with contextlib.aclosing(answers(node, *arguments)) as each:
                 async for answer in each:
                     yield answer
 
-        with mock.patch.multiple(Connection, unary=slow_unary, stream=slow_answers):
+        slow = {name: partialmethod(slow_answers, getattr(Connection, name)) for name in ("stream", "watch")}
+        with mock.patch.multiple(Connection, unary=slow_unary, **slow):
             watched = asyncio.create_task(until(client.watch(stream, since=since), lambda event: event.data))
             member = asyncio.create_task(client.consume(self.name, f"{self.name}/", handled.put, start=since))
             page = await client.read(stream, since=since)
@@ -230,7 +228,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([event.data for event in first], [b"inside"] * 3)
 
     async def test_now_is_the_time_of_the_call_though_that_is_slow_to_arrive(self):
-        unary, answers, overtook = Connection.unary, Connection.stream, []
+        unary, answers, overtook = Connection.unary, Connection.watch, []
         other = await self.enterAsyncContext(Tideline(timeout=60))
 
         async def append(text):
@@ -250,13 +248,13 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await overtake(request)
             return await unary(node, method, request, *rest)
 
-        async def slow_answers(node, method, request, *rest):
+        async def slow_answers(node, request, *rest):
             await overtake(request)
-            async with contextlib.aclosing(answers(node, method, request, *rest)) as each:
+            async with contextlib.aclosing(answers(node, request, *rest)) as each:
                 async for answer in each:
                     yield answer
 
-        with mock.patch.multiple(Connection, unary=slow_unary, stream=slow_answers):
+        with mock.patch.multiple(Connection, unary=slow_unary, watch=slow_answers):
             await append("before the read")
             read = [event.data for event in (await self.client.read(self.name, until="now")).events]
             self.assertIn(b"before the read", read)
@@ -511,16 +509,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertFalse(await parked())
 
     async def test_a_renewal_names_the_last_update(self):
-        unary, named = Connection.unary, asyncio.Queue()
+        unary, named, loop = ThreadedConnection.unary, asyncio.Queue(), asyncio.get_running_loop()
 
         async def noting(node, method, request, *rest):
             if method == "RenewMany":
-                named.put_nowait(request.leases[0].revision)
+                loop.call_soon_threadsafe(named.put_nowait, request.leases[0].revision)
             return await unary(node, method, request, *rest)
 
         lease = await self.client.register(self.name, "a", ttl=3, linger=600)
         await update(lease, draining=True)
-        with mock.patch.object(Connection, "unary", noting):
+        with mock.patch.object(ThreadedConnection, "unary", noting):
             self.assertGreater(await named.get(), lease.incarnation)
 
     async def test_an_update_builds_on_what_is_stored_whether_or_not_a_conflict_has_room_for_that(self):
@@ -784,7 +782,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def handle(event):
             async with self.client.lock(f"{self.name}/{uuid.uuid4()}", ttl=600) as lock:
-                arrived.put_nowait((event.data, lock._lease._cluster.renewals._loop))
+                arrived.put_nowait((event.data, lock._lease._cluster.keeper._task))
                 await asyncio.Future()
 
         member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handle, park_after=1, ttl=600))

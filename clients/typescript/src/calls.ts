@@ -2,14 +2,13 @@
 import { createHash } from "node:crypto";
 
 import type { CallOptions, Cluster } from "./cluster.js";
-import type { Method } from "./connection.js";
+import { type Method, READS } from "./connection.js";
 import { ConflictError, RefusedError, UnknownOutcomeError } from "./errors.js";
 import type { ParkedResponse } from "./generated/tideline.js";
 
 type Fields = Record<string, unknown>;
 type Policy = CallOptions & { deadline: number; inDoubt: "fail" };
 
-const READS = /^(read|get|list|load|discover|groups$|parked$|namespaces$|status$|mark$)/;
 /** A write that has any of these is the caller's own business. */
 const CONDITIONS = ["seen", "revision", "incarnation", "replaces", "ifAbsent", "ifLast", "onlyForwards", "force"];
 /** By method, the field of a conflict that the request's next try must name. */

@@ -95,6 +95,7 @@ export class Tideline implements AsyncDisposable {
    */
   async append(stream: string, events: Payload | Payload[], options?: AppendOptions): Promise<api.WriteResponse> {
     this.#cluster.closed.throwIfAborted();
+    this.#cluster.calls++;
     const payloads = Array.isArray(events) ? events.map(bytes) : [bytes(events)];
     return await this.#cluster.producer.append(AppendRequest.create({ ...options, stream, events: payloads }));
   }

@@ -10,7 +10,8 @@ import type { Outcomes } from "./generated/tideline.js";
 import { type Address, Names } from "./names.js";
 import { Producer } from "./producer.js";
 import { Renewals } from "./renewals.js";
-import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, StartingLine, Watchdog } from "./waiting.js";
+import { Standby } from "./standby.js";
+import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, StartingLine, TimeSlice, Watchdog } from "./waiting.js";
 
 /** The silence that a node is allowed. It doubles after each lap in which no node would do. */
 const SHORTEST_SILENCE = 400;
@@ -23,6 +24,11 @@ const STRANDED_AFTER = 1000;
 const LONGEST_FAREWELL = 2000;
 /** A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long. */
 const WARN_AFTER = 5000;
+/** A client keeps a standby once it has made so many calls in a second, or has a watch, a lease or a member. */
+const BUSY_CALLS = 3;
+/** On a slow link the pulse may wait behind large answers. So this many bytes from one sweep to the next count as one. */
+const PULSE_BYTES = 1000;
+const SWEEP_EVERY = 100;
 
 export interface CallOptions {
   /** Gives up the call, which then throws the signal's reason. A write may still take effect. */
@@ -40,6 +46,11 @@ export class Cluster {
   readonly producer: Producer;
   readonly names: Names;
   readonly renewals = new Renewals(this);
+  readonly standby = new Standby(this);
+  /** Each is given the name of a node that the other nodes have found silent. */
+  readonly onSilence = new Set<(node: string) => void>();
+  /** The calls and appends of the present second. */
+  calls = 0;
   /** The address that the client is at, or is trying, and its connection while the node has a pulse. */
   addr?: Address;
   node?: Connection;
@@ -47,6 +58,11 @@ export class Cluster {
   readonly #closing = new AbortController();
   readonly #farewells = new Set<Promise<unknown>>();
   readonly starting = new StartingLine();
+  readonly timeSlice = new TimeSlice();
+  /** Ends the present visit. */
+  #leave?: (why: string, graceMs: number) => void;
+  /** Set from `leave` until the client has left. */
+  #isInvited = false;
   readonly #changed = new Condition();
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
@@ -94,12 +110,19 @@ export class Cluster {
   }
 
   async #roam(): Promise<void> {
-    const sweeper = setInterval(() => this.producer.expire(now(), () => this.#timedOut()), 100);
+    let sweeps = 0;
+    const sweeper = setInterval(() => {
+      this.producer.expire(now(), () => this.#timedOut());
+      if (this.calls >= BUSY_CALLS && this.node) this.standby.start();
+      if (sweeps++ % (1000 / SWEEP_EVERY) === 0) this.calls = 0;
+    }, SWEEP_EVERY);
     await this.#awaitAddresses();
     for (let silence = SHORTEST_SILENCE, failures = 0; !this.closed.aborted;) {
       const began = now();
-      this.addr = this.addrAfter(1);
-      const why = await this.#visit(this.addr, silence);
+      const connection = this.standby.take() ?? new Connection(this.addrAfter(1), this.config);
+      this.addr = connection.addr;
+      this.#isInvited = false;
+      const why = await this.#visit(connection, silence);
       if (!this.closed.aborted) this.names.refresh(this.addr);
       this.producer.detach(why);
       if (why.code === "UNAUTHENTICATED") this.producer.expire(Infinity, () => why);
@@ -107,6 +130,7 @@ export class Cluster {
         [silence, failures] = [SHORTEST_SILENCE, 0];
         continue;
       }
+      if (this.#isInvited) continue;
       this.producer.slowStart(now() - began >= STRANDED_AFTER);
       // The whole cluster may be busy, with a crowd such as this client is part of.
       if (++failures % this.names.addresses.length === 0) await pause(silence / 8);
@@ -126,11 +150,23 @@ export class Cluster {
     }
   }
 
+  /** Moves to the standby, which has asked for that. See `Connection.retire`. */
+  leave(why: string, graceMs: number): void {
+    this.#isInvited = true;
+    this.#leave?.(why, graceMs);
+  }
+
   /** Uses a node for as long as it is good, and returns why it no longer is. */
-  async #visit(addr: Address, silence: number): Promise<TidelineError> {
+  async #visit(connection: Connection, silence: number): Promise<TidelineError> {
+    const { addr } = connection;
     let end!: (why: TidelineError) => void;
     const ended = new Promise<TidelineError>((resolve) => (end = resolve));
     const leave = (why: string) => end(new TidelineError("UNAVAILABLE", `${addr.toString()} ${why}`));
+    let grace = 0;
+    this.#leave = (why, graceMs) => {
+      grace = graceMs;
+      leave(why);
+    };
     const unhook = onAbort([this.closed], () => leave("was left, since the client is closed"));
     // It runs from the dial on, since a frozen node's kernel still accepts connections.
     let watchdog = new Watchdog(silence, () => leave("is silent"));
@@ -139,8 +175,13 @@ export class Cluster {
       watchdog = new Watchdog(SHORTEST_SILENCE, () => leave("is silent"));
     }, SETTLED_AFTER);
 
+    let received = connection.received;
+    const metering = setInterval(() => {
+      if (this.node && connection.received - received >= PULSE_BYTES) watchdog.heard();
+      received = connection.received;
+    }, SWEEP_EVERY);
+
     const clock = new NodeClock();
-    const connection = new Connection(addr, this.config);
     let history = historyIn(this.config.metadata);
     const receive = (message: Outcomes) => {
       // The later history would never get what it acknowledges.
@@ -153,8 +194,14 @@ export class Cluster {
       connection.name ||= message.node;
       if (message.cluster) this.config.metadata.set("tideline-cluster", message.cluster); // No other will serve it now.
       this.producer.receive(message);
-      if (message.cutOff && !message.stillServes) leave("is cut off from the cluster, or from a shard");
-      else if (!this.node) this.#move(connection, undefined);
+      if (message.cutOff && !message.stillServes) return leave("is cut off from the cluster, or from a shard");
+      if (!this.node) {
+        this.#move(connection, undefined);
+        this.standby.review();
+      }
+      const passedNoBalancer = connection.name === addr.given || connection.name === addr.target;
+      if (message.members.length > 0 && passedNoBalancer) this.names.learn(message.members);
+      if (message.callers > 0) void this.standby.lookAround(connection, message.callers);
     };
     const pipeline = connection.pipeline().on("data", receive);
     pipeline.on("metadata", (header: Metadata) => (history = historyIn(header) || history));
@@ -166,8 +213,10 @@ export class Cluster {
     unhook();
     watchdog.stop();
     clearTimeout(settling);
+    clearInterval(metering);
     this.#move(undefined, this.names.explain(why));
-    connection.close(why.message);
+    if (grace > 0) connection.retire(why.message, grace);
+    else connection.close(why.message);
     return why;
   }
 
@@ -193,7 +242,7 @@ export class Cluster {
   async current(deadline: number, signal?: AbortSignal): Promise<Connection> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
-    while (!this.node) {
+    while (!this.node?.isOpen) {
       if (now() >= deadline) throw this.#timedOut();
       await this.#changed.wait(deadline - now(), signal, this.closed);
       if (this.#trouble?.code === "UNAUTHENTICATED") throw this.#trouble;
@@ -232,6 +281,7 @@ export class Cluster {
   ): Promise<Answer> {
     const { signal, inDoubt, deadline = this.deadline() } = policy;
     let doubtful = false;
+    this.calls++;
     try {
       for (;;) {
         const connection = await this.current(deadline, signal);
@@ -241,7 +291,7 @@ export class Cluster {
           if (signal?.aborted || !isTransient(error)) throw error;
           doubtful ||= inDoubt !== undefined && !hasCode(error, "ABORTED");
           if (doubtful && inDoubt === "fail") throw error;
-          await pause(RETRY_PAUSE, signal, this.closed);
+          if (connection.isOpen) await pause(RETRY_PAUSE, signal, this.closed); // Otherwise the next try is at another.
           if (now() >= deadline) throw this.#timedOut(error as TidelineError);
         }
       }

@@ -1,8 +1,9 @@
 import { Client, type ClientDuplexStream, type Metadata, type ServiceError } from "@grpc/grpc-js";
 
 import type { Config } from "./config.js";
-import { fromStatus, TidelineError } from "./errors.js";
-import { type DeepPartial, Outcomes, TidelineDefinition } from "./generated/tideline.js";
+import { fromStatus, hasCode, TidelineError } from "./errors.js";
+import { Feeds } from "./feeds.js";
+import { type DeepPartial, type Event, type Outcomes, TidelineDefinition, WatchRequest } from "./generated/tideline.js";
 import type { Address } from "./names.js";
 import { Sockets } from "./sockets.js";
 import { onAbort } from "./waiting.js";
@@ -15,6 +16,8 @@ export type Response<M extends Method> = ReturnType<Methods[M]["responseType"]["
 /** A request that is ready to be sent, any number of times. */
 export interface Call<Answer> {
   path: string;
+  /** Whether its outcome would be unknown if it were cancelled. */
+  isWrite: boolean;
   body: Buffer;
   decode: (bytes: Buffer) => Answer;
 }
@@ -23,6 +26,10 @@ interface Encoder {
   create(request: unknown): unknown;
   encode(request: unknown): { finish(): Uint8Array };
 }
+
+export const READS = /^(read|get|list|load|discover|groups$|parked$|namespaces$|status$|mark$)/;
+/** These writes lose nothing by being repeated at another node. */
+const KEYED: Method[] = ["register", "renewMany"];
 
 function pathOf(method: Method): string {
   return `/${TidelineDefinition.fullName}/${TidelineDefinition.methods[method].name}`;
@@ -34,6 +41,7 @@ export function prepare<M extends Method>(method: M, request: Request<M>): Call<
   const encoder = requestType as Encoder;
   return {
     path: pathOf(method),
+    isWrite: !READS.test(method) && !KEYED.includes(method),
     body: Buffer.from(encoder.encode(encoder.create(request)).finish()),
     decode: (bytes) => responseType.decode(bytes) as Response<M>,
   };
@@ -49,6 +57,12 @@ const channelOptions = {
   "grpc.enable_channelz": 0,
   "grpc.max_receive_message_length": -1,
 };
+
+/**
+ * How far a node may send ahead, on a connection whose calls are all read at once. With HTTP/2's own 64 KiB it would stop,
+ * pulse and all, whenever the client's grant of more waited behind a large append on a slow link.
+ */
+const WIDE_WINDOW = { "grpc-node.flow_control_window": 256 << 20 };
 
 /** A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest. */
 const CROWDED_AT = 2048;
@@ -73,22 +87,40 @@ export class Connection {
   name = "";
   readonly #sockets: Sockets;
   readonly #client: Client;
-  readonly #calls = new Set<{ cancel(): void }>();
+  /** Each call, and whether it is a write. */
+  readonly #calls = new Map<{ cancel(): void }, boolean>();
+  #feeds?: Feeds;
+  #grace?: NodeJS.Timeout;
   #closed?: TidelineError;
   #closing = false;
-  /** Another connection to the node, for the streams that would crowd this one. */
+  /** Another connection to the node, for the streams that would crowd this one, or may go unread. */
   #overflow?: Connection;
 
   constructor(
     readonly addr: Address,
     private readonly config: Config,
+    /** Set it if a call may go unread, so that the node can't fill the memory. */
+    private readonly isNarrow = false,
   ) {
     this.#sockets = new Sockets(addr.host, config.tls?.());
-    const options = { ...channelOptions, "grpc.default_authority": addr.given };
+    const options = { ...channelOptions, ...(isNarrow ? {} : WIDE_WINDOW), "grpc.default_authority": addr.given };
     this.#client = new Client(`${addr.ip.includes(":") ? "ipv6" : "ipv4"}:${addr.target}`, this.#sockets, options);
   }
 
-  unary<Answer>({ path, body, decode }: Call<Answer>, timeoutMs: number, signal?: AbortSignal): Promise<Answer> {
+  get isOpen(): boolean {
+    return !this.#closed;
+  }
+
+  /** How many bytes have come on it. */
+  get received(): number {
+    return this.#sockets.received;
+  }
+
+  unary<Answer>(
+    { path, isWrite, body, decode }: Call<Answer>,
+    timeoutMs: number,
+    signal?: AbortSignal,
+  ): Promise<Answer> {
     return new Promise((resolve, reject) => {
       this.#checkOpen();
       const options = { deadline: Date.now() + Math.ceil(timeoutMs) };
@@ -107,7 +139,7 @@ export class Connection {
         },
       );
       call.on("metadata", this.#noteHistory);
-      this.#calls.add(call);
+      this.#calls.set(call, isWrite);
       const unhook = onAbort([signal], () => afterReading(() => call.cancel()));
     });
   }
@@ -115,8 +147,8 @@ export class Connection {
   /** Yields a call's answers. */
   async *stream<Answer>(request: Call<Answer>, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<Answer, void> {
     this.#checkOpen();
-    if (timeoutMs === Infinity && this.#calls.size >= CROWDED_AT) {
-      this.#overflow ??= new Connection(this.addr, this.config);
+    if (timeoutMs === Infinity && this.isNarrow && this.#calls.size >= CROWDED_AT) {
+      this.#overflow ??= new Connection(this.addr, this.config, true);
       yield* this.#overflow.stream(request, timeoutMs, signal);
       return;
     }
@@ -126,7 +158,7 @@ export class Connection {
     });
     call.on("error", () => undefined); // Cancelling emits one when nobody is reading any more.
     call.on("metadata", this.#noteHistory);
-    this.#calls.add(call);
+    this.#calls.set(call, false);
     const unhook = onAbort([signal], () => afterReading(() => call.cancel()));
     try {
       for await (const answer of call as AsyncIterable<Answer>) {
@@ -150,12 +182,35 @@ export class Connection {
     return pages;
   }
 
-  /** Opens an AppendPipeline, which takes encoded messages. */
+  /** Yields a watch's events, some at a time. */
+  async *watch(request: Request<"watch">, signal: AbortSignal): AsyncGenerator<Event[], void> {
+    this.#checkOpen();
+    const call = prepare("watch", request); // It throws for a field of the wrong type.
+    const isOldNode = () => hasCode(this.#feeds?.error, "UNIMPLEMENTED"); // As one of release 0.4.0 is.
+    if (!this.#feeds || (this.#feeds.error && !isOldNode())) {
+      this.#feeds = new Feeds(this.#duplex("watchPipeline"), (error) => this.#explain(error));
+    }
+    try {
+      if (!isOldNode()) yield* this.#feeds.watch(WatchRequest.create(request), signal);
+    } catch (error) {
+      if (!isOldNode()) throw error;
+    }
+    this.#checkOpen();
+    this.#overflow ??= new Connection(this.addr, this.config, true);
+    for await (const event of this.#overflow.stream(call, Infinity, signal)) yield [event];
+  }
+
+  /** Opens an AppendPipeline. */
   pipeline(): ClientDuplexStream<Buffer, Outcomes> {
-    const decode = (bytes: Buffer) => Outcomes.decode(bytes);
-    const call = this.#client.makeBidiStreamRequest(pathOf("appendPipeline"), asItIs, decode, this.config.metadata);
-    call.on("metadata", this.#noteHistory);
-    this.#calls.add(call);
+    return this.#duplex("appendPipeline");
+  }
+
+  /** Opens a call that takes encoded messages. */
+  #duplex<M extends Method>(method: M): ClientDuplexStream<Buffer, Response<M>> {
+    const decode = (bytes: Buffer) => TidelineDefinition.methods[method].responseType.decode(bytes) as Response<M>;
+    const call = this.#client.makeBidiStreamRequest(pathOf(method), asItIs, decode, this.config.metadata);
+    call.on("metadata", this.#noteHistory).on("status", () => this.#forget(call));
+    this.#calls.set(call, false);
     return call;
   }
 
@@ -183,14 +238,28 @@ export class Connection {
     if (this.#calls.size === 0) this.close();
   }
 
+  /** Is `close`, but the writes that are under way have so long to finish. The node may well answer them. */
+  retire(why: string, graceMs: number): void {
+    this.#refuse(why);
+    this.#grace = setTimeout(() => this.close(), graceMs).unref();
+    afterReading(() => this.#calls.forEach((isWrite, call) => isWrite || call.cancel()));
+    this.closeWhenIdle();
+  }
+
   /** Ends every call. Each fails as UNAVAILABLE, which leaves its outcome open. */
   close(why = "the connection is closed"): void {
-    this.#closed ??= new TidelineError("UNAVAILABLE", why);
+    this.#refuse(why);
+    clearTimeout(this.#grace);
     afterReading(() => {
-      for (const call of this.#calls) call.cancel();
+      for (const call of this.#calls.keys()) call.cancel();
       this.#client.close();
       this.#sockets.destroy();
     });
+  }
+
+  #refuse(why: string): void {
+    this.#closed ??= new TidelineError("UNAVAILABLE", why);
+    this.#feeds?.end(this.#closed);
     this.#overflow?.close(why);
   }
 }

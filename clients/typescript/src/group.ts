@@ -84,6 +84,7 @@ export async function consume(
   try {
     for (let joined = false, generation = 0n, backoff = FIRST_BACKOFF; ;) {
       const member = new Member(cluster, await cluster.current(Infinity, signal), handler, options);
+      cluster.standby.start();
       const began = now();
       const running = member.run({ ...request, generation, ...cluster.date(asked) });
       cluster.farewell(running);
@@ -121,6 +122,8 @@ class Member {
   /** The call's own connection, which the member keeps when the client leaves a node. It is unset between calls. */
   #connection?: Connection;
   #name = "";
+  /** What the call's node calls itself, once it has answered. */
+  #nodeName = "";
   /** Set once a node has said that another can take the member over. */
   #portable = false;
   #term = 0n;
@@ -155,6 +158,7 @@ class Member {
   /** Returns why the member has ended, once no handler runs. */
   async run(request: Request<"consume">): Promise<unknown> {
     const unhooks = [onAbort([this.options.signal], this.#drain), onAbort([this.cluster.closing], this.#end)];
+    this.cluster.onSilence.add(this.#flee);
     await this.#join(request);
     // This goes on while handlers finish, or their streams could pass to another member under them.
     for (let leaveBy = Infinity; !this.#lost && now() < leaveBy;) {
@@ -163,6 +167,7 @@ class Member {
     }
     while (this.#running > 0) await this.#changed.wait(Infinity);
     for (const unhook of unhooks) unhook();
+    this.cluster.onSilence.delete(this.#flee);
     clearTimeout(this.#expiry);
     clearTimeout(this.#drained);
     this.#hangUp();
@@ -240,6 +245,10 @@ class Member {
     return this.#taking.signal.aborted && this.#running === 0;
   }
 
+  readonly #flee = (silent: string) => {
+    if (silent === this.#nodeName && this.#resumable) this.#hangUp();
+  };
+
   readonly #drain = (why: unknown) => {
     this.#draining.abort(why);
     this.#taking.abort(why);
@@ -275,7 +284,8 @@ class Member {
 
   #call(request: Request<"consume">): { answered: boolean } {
     const call = { answered: false };
-    const connection = (this.#connection = new Connection(this.via.addr, this.cluster.config));
+    const connection = (this.#connection = new Connection(this.via.addr, this.cluster.config, true));
+    this.#nodeName = "";
     this.#receive(connection, request, call).catch((error: unknown) => {
       // A leave ends the call before its answer.
       if (connection !== this.#connection || (call.answered && this.#isOver())) return;
@@ -301,6 +311,7 @@ class Member {
       if (!call.answered) {
         call.answered = true;
         this.#name = batch.member;
+        this.#nodeName = batch.node;
         this.generation = batch.generation;
         this.#changed.notify();
         while (this.#validUntil === 0 && !this.#lost) await this.#changed.wait(Infinity, this.#work.signal);

@@ -52,13 +52,31 @@ export class Names {
   /** Each client has an order of its own, so those that leave a node spread over all the others. */
   addresses: Address[] = [];
   readonly answered = new Condition();
-  readonly #names: Name[] = [];
+  #names: Name[] = [];
+  readonly #given: string[];
+  /** The members' own addresses, but for those that were given. */
+  #learnt: string[] = [];
 
   constructor(addrs: string[]) {
-    for (const given of addrs) {
-      if (isIP(hostOf(given))) insertAnywhere(this.addresses, new Address(given, hostOf(given)));
-      else insertAnywhere(this.#names, { given, nextAt: 0, hasAddresses: false });
-    }
+    this.#given = addrs;
+    for (const given of addrs) this.#add(given);
+  }
+
+  #add(given: string): void {
+    if (isIP(hostOf(given))) insertAnywhere(this.addresses, new Address(given, hostOf(given)));
+    else insertAnywhere(this.#names, { given, nextAt: 0, hasAddresses: false });
+  }
+
+  /** Adds the members' addresses to those that were given, and drops those of former members. */
+  learn(members: string[]): void {
+    const targets = this.addresses.filter(({ given }) => this.#given.includes(given)).map(({ target }) => target);
+    const learnt = members.filter((member) => !this.#given.includes(member) && !targets.includes(member));
+    const stays = ({ given }: { given: string }) => this.#given.includes(given) || learnt.includes(given);
+    this.addresses = this.addresses.filter(stays);
+    this.#names = this.#names.filter(stays);
+    for (const member of learnt) if (!this.#learnt.includes(member)) this.#add(member);
+    this.#learnt = learnt;
+    this.refresh();
   }
 
   /** The address that is so many steps after one. There must be some. */
@@ -79,6 +97,7 @@ export class Names {
     name.nextAt = Infinity;
     try {
       const answers = await dns.lookup(hostOf(name.given), { all: true });
+      if (!this.#names.includes(name)) return;
       const unknown = new Set(answers.map(({ address }) => address));
       this.addresses = this.addresses.filter(({ given, ip }) => given !== name.given || unknown.delete(ip));
       for (const ip of unknown) insertAnywhere(this.addresses, new Address(name.given, ip));
@@ -93,7 +112,7 @@ export class Names {
 
   /** Adds the first trouble with a look-up, if there is any, to why no node serves the client. */
   explain(why?: TidelineError): TidelineError {
-    const name = this.#names.find(({ failure, hasAddresses }) => failure ?? !hasAddresses);
+    const name = this.#names.find((one) => this.#given.includes(one.given) && (one.failure ?? !one.hasAddresses));
     if (why && (!name || why.code === "UNAUTHENTICATED")) return why;
     const trouble = name?.failure ? `has failed: ${name.failure}` : "has had no answer";
     const causes = [why?.message, name && `the look-up of ${hostOf(name.given)} ${trouble}`];

@@ -2,7 +2,6 @@ import type { Cluster } from "./cluster.js";
 import { type Connection, prepare } from "./connection.js";
 import { fromCode, hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { LeaseRequest, Outcomes } from "./generated/tideline.js";
-import { Twin } from "./twin.js";
 import { Condition, now, pause, RETRY_PAUSE } from "./waiting.js";
 
 /** A node's limits on a batch, and on its time. */
@@ -36,7 +35,7 @@ export class Renewal {
  * Renews all of a client's leases, in batches.
  *
  * A lease is renewed at the client's node after a third of its TTL. If that fails, or has no answer for a sixth,
- * further tries go to the twin and the client's node in turn. Each try runs on for half the TTL, and any answer
+ * further tries go to the standby and the client's node in turn. Each try runs on for half the TTL, and any answer
  * counts. So however long an outage lasts, a lease has about four tries under way at most, and no timer of its own.
  *
  * First tries go by RenewMany, which has only one answer. That waits for the slowest shard, so the node gets only
@@ -44,7 +43,6 @@ export class Renewal {
  */
 export class Renewals {
   readonly #cluster: Cluster;
-  readonly #twin: Twin;
   readonly #leases = new Set<Renewal>();
   readonly #woken = new Condition();
   #wakeAt = Infinity;
@@ -53,7 +51,6 @@ export class Renewals {
 
   constructor(cluster: Cluster) {
     this.#cluster = cluster;
-    this.#twin = new Twin(cluster);
   }
 
   add(lease: Renewal): void {
@@ -64,7 +61,8 @@ export class Renewals {
     if (this.#running) return;
     this.#running = true;
     closed.addEventListener("abort", () => this.#leases.forEach((each) => each.end(closed.reason)));
-    void Promise.allSettled([this.#run(), this.#twin.keep()]); // Both throw once the client is closed.
+    this.#cluster.standby.start();
+    this.#run().catch(() => undefined); // It throws once the client is closed.
   }
 
   remove(lease: Renewal): void {
@@ -85,9 +83,9 @@ export class Renewals {
     for (;;) {
       this.#wakeAt = Infinity;
       for (const { due } of this.#leases) this.#wakeAt = Math.min(this.#wakeAt, due);
-      const own = this.#cluster.node ?? this.#twin.connection;
+      const own = this.#cluster.node ?? this.#cluster.standby.connection;
       if (this.#wakeAt > now()) await this.#woken.wait(this.#wakeAt - now(), closed);
-      else if (own) this.#sendReady(own, this.#twin.connection ?? own);
+      else if (own) this.#sendReady(own, this.#cluster.standby.connection ?? own);
       else await pause(RETRY_PAUSE, closed);
     }
   }
@@ -100,7 +98,7 @@ export class Renewals {
     for (const lease of this.#leases) {
       if (lease.ready > sent) continue;
       const unanswered = lease.sent > lease.renewed;
-      if (unanswered && lease.way === this.#twin.connection) this.#twin.doubt();
+      if (unanswered && lease.way === this.#cluster.standby.connection) this.#cluster.standby.doubt();
       lease.way = unanswered && lease.way !== twin ? twin : own;
       lease.sent = sent;
       this.#schedule(lease, sent, lease.ttlMs / 6);

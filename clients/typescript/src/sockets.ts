@@ -11,6 +11,8 @@ import { CallCredentials, ChannelCredentials, type experimental } from "@grpc/gr
  * gracefully, which a silent node never lets finish. Each try at such a node would leak a descriptor.
  */
 export class Sockets extends ChannelCredentials {
+  /** How many bytes have come. */
+  received = 0;
   readonly #open = new Set<Socket>();
   #destroyed = false;
 
@@ -36,7 +38,7 @@ export class Sockets extends ChannelCredentials {
 
   _createSecureConnector(): experimental.SecureConnector {
     return {
-      connect: async (tcp) => ({ socket: alwaysReading(await this.#adopt(tcp)), secure: this._isSecure() }),
+      connect: async (tcp) => ({ socket: alwaysReading(await this.#adopt(tcp), this), secure: this._isSecure() }),
       waitForReady: () => Promise.resolve(),
       getCallCredentials: () => CallCredentials.createEmpty(),
       destroy: () => undefined,
@@ -64,7 +66,7 @@ export class Sockets extends ChannelCredentials {
  * Node's HTTP/2 reads nothing while a write is unfinished, so on a slow link a large append would silence the pulse.
  * Here every write finishes at once. HTTP/2's flow control bounds what then waits in the socket.
  */
-function alwaysReading(socket: Socket): Socket {
+function alwaysReading(socket: Socket, meter: { received: number }): Socket {
   const stream = new Duplex({
     read: () => void socket.resume(),
     writev(chunks, done) {
@@ -79,7 +81,10 @@ function alwaysReading(socket: Socket): Socket {
       done(error);
     },
   });
-  socket.on("data", (chunk) => stream.push(chunk) || socket.pause());
+  socket.on("data", (chunk) => {
+    meter.received += chunk.length;
+    if (!stream.push(chunk)) socket.pause();
+  });
   socket.on("error", (error) => stream.destroy(error)).on("close", () => stream.destroy());
   socket.setNoDelay().unref(); // HTTP/2 can't reach it to do these. The client's timers keep the process running.
   return stream.on("error", () => undefined) as Socket;

@@ -51,9 +51,31 @@ export class Condition {
   }
 }
 
-/** Waits for `ms`, give or take half, so that clients which failed together don't retry together. */
+/** So long, give or take half, so that clients which failed together don't retry together. */
+export function jittered(ms: number): number {
+  return ms * (0.5 + Math.random());
+}
+
 export function pause(ms: number, ...signals: (AbortSignal | undefined)[]): Promise<void> {
-  return new Condition().wait(ms * (0.5 + Math.random()), ...signals);
+  return new Condition().wait(jittered(ms), ...signals);
+}
+
+/**
+ * Bounds how long a client's watches go on with events that have come already, in one turn of the event loop.
+ * Readers that never wait would otherwise keep the loop from all else until their buffers were empty.
+ */
+export class TimeSlice {
+  static readonly MS = 10;
+  #end = Infinity;
+  #next?: Promise<void>;
+
+  /** Returns what a reader must wait for before its next event, if anything. */
+  check(): Promise<void> | undefined {
+    if (this.#next) return now() > this.#end ? this.#next : undefined;
+    this.#end = now() + TimeSlice.MS;
+    this.#next = new Promise((resolve) => setImmediate(() => resolve((this.#next = undefined))));
+    return undefined;
+  }
 }
 
 /**

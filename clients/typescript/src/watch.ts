@@ -1,6 +1,6 @@
 import type { Cluster } from "./cluster.js";
 import { invalid } from "./config.js";
-import { Connection, prepare, type Request } from "./connection.js";
+import { Connection, type Request } from "./connection.js";
 import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
 import { now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
@@ -69,13 +69,14 @@ async function* follow(
   onCall?: (at: number) => void,
 ): AsyncGenerator<Event, never> {
   let after: string | undefined = request.after;
-  for (let begun = false, silences = 0; ; await pause(RETRY_PAUSE, signal, cluster.closed)) {
+  for (let begun = false, silences = 0; ;) {
     const deadline = begun ? Infinity : cluster.deadline();
     if (silences === 0) await cluster.current(deadline, signal); // So that no turn is spent on waiting for a node.
     const started = await cluster.starting.enter(signal, cluster.closed);
     // A node that has a pulse may still be unable to hear the watched shards.
     const detour = silences > 0 ? new Connection(cluster.addrAfter(silences), cluster.config) : undefined;
     const connection: Connection = detour ?? (await cluster.current(deadline, signal));
+    cluster.standby.start();
     const call = new AbortController();
     const unhook = onAbort([signal, cluster.closed], (why) => call.abort(why));
     const silent = new TidelineError("UNAVAILABLE", "the watch is silent");
@@ -83,31 +84,27 @@ async function* follow(
       call.abort(silent),
     );
     call.signal.addEventListener("abort", () => watchdog.stop()); // The caller may never ask for another event.
+    let hasMoved: boolean;
     try {
       const pages: Event[] = [];
       const called = now();
       onCall?.(called);
-      for await (const event of connection.stream(
-        prepare("watch", { ...request, after, pages: true, waiting: true, ...cluster.date(asked) }),
-        Infinity,
-        call.signal,
-      )) {
+      const dated = { ...request, after, pages: true, waiting: true, ...cluster.date(asked) };
+      for await (const part of connection.watch(dated, call.signal)) {
         watchdog.heard();
-        if (event.type === "WAITING") continue; // It keeps its place in the node's line.
-        if (event.type === "PAGE") {
-          pages.push(event);
-          continue;
-        }
-        if (event.type === "SNAPSHOT" || event.type === "RESYNC") {
-          const whole = [...pages.splice(0), event];
-          event.instances = whole.flatMap((page) => page.instances);
-          event.values = whole.flatMap((page) => page.values);
-        }
+        const events = wholeEvents(part, pages);
+        if (events.length === 0) continue;
         started();
-        [after, begun, silences] = [event.cursor || after, true, 0];
+        [begun, silences] = [true, 0];
         watchdog.suspend();
-        yield event;
-        if (onCall && event.type === "PROGRESS" && now() - called > LONGEST_DATED_CALL) break;
+        for (const event of events) {
+          const nextSlice = cluster.timeSlice.check();
+          if (nextSlice) await nextSlice;
+          call.signal.throwIfAborted();
+          after = event.cursor || after;
+          yield event;
+        }
+        if (onCall && events.at(-1)?.type === "PROGRESS" && now() - called > LONGEST_DATED_CALL) break;
         watchdog.heard();
       }
     } catch (error) {
@@ -115,12 +112,33 @@ async function* follow(
       if (!mayResume(error, begun)) throw error;
       silences = error === silent ? silences + 1 : 0;
     } finally {
+      hasMoved = !connection.isOpen;
       started();
       watchdog.stop();
       unhook();
       detour?.close();
     }
+    if (!hasMoved) await pause(RETRY_PAUSE, signal, cluster.closed);
   }
+}
+
+/** Leaves out what is no event, and puts the pages of each snapshot together. `pages` keeps those of an unfinished one. */
+function wholeEvents(part: Event[], pages: Event[]): Event[] {
+  const events: Event[] = [];
+  for (const event of part) {
+    if (event.type === "WAITING") continue; // It keeps its place in the node's line.
+    if (event.type === "PAGE") {
+      pages.push(event);
+      continue;
+    }
+    if (event.type === "SNAPSHOT" || event.type === "RESYNC") {
+      const whole = [...pages.splice(0), event];
+      event.instances = whole.flatMap((page) => page.instances);
+      event.values = whole.flatMap((page) => page.values);
+    }
+    events.push(event);
+  }
+  return events;
 }
 
 /** A list that a watch has yielded. */

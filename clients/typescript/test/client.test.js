@@ -116,11 +116,11 @@ test("a watch misses no append that is made before its first event is asked for"
 
 test("a watch that is closed unread holds no append and keeps no call", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
-  const [{ stream: answers }, stream, signals] = [Connection.prototype, unique(), []];
+  const [{ watch }, stream, signals] = [Connection.prototype, unique(), []];
   const types = ["PAGE", "PROGRESS"]; // Only the second begins a watch.
-  t.mock.method(Connection.prototype, "stream", async function* (call, timeoutMs, signal) {
-    if (!call.body.includes(stream)) return yield* answers.call(this, call, timeoutMs, signal);
-    yield { type: types[signals.push(signal) - 1] };
+  t.mock.method(Connection.prototype, "watch", async function* (request, signal) {
+    if (request.stream !== stream) return yield* watch.call(this, request, signal);
+    yield [{ type: types[signals.push(signal) - 1] }];
     await setTimeout(600_000, undefined, { signal });
   });
   for (const i of types.keys()) {
@@ -146,12 +146,12 @@ test("a watch without a cursor misses no append that follows it", async () => {
 
 test("a watch without a cursor misses no append, though its call is slow to arrive", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
-  const [{ stream }, name] = [Connection.prototype, unique()];
+  const [{ watch }, name] = [Connection.prototype, unique()];
   await client.append(unique(), "connected");
-  t.mock.method(Connection.prototype, "stream", async function* (...rest) {
+  t.mock.method(Connection.prototype, "watch", async function* (...rest) {
     await Promise.race([early, setTimeout(1000)]); // It ends sooner only if the append overtakes the watch.
     await setTimeout(50);
-    yield* stream.apply(this, rest);
+    yield* watch.apply(this, rest);
   });
   const events = client.watch({ stream: name });
   const first = events.next();
@@ -183,7 +183,7 @@ test("a duration counts from the call through an outage", async (t) => {
 
 test("a duration counts from the call, though that is slow to arrive", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
-  const [{ unary, stream: answers }, group, stop] = [Connection.prototype, unique(), new AbortController()];
+  const [{ unary }, group, stop] = [Connection.prototype, unique(), new AbortController()];
   const [stream, began] = [`${group}/s`, performance.now()];
   await client.append(stream, "inside");
   const window = Math.ceil(performance.now() - began) + 1500;
@@ -191,10 +191,13 @@ test("a duration counts from the call, though that is slow to arrive", async (t)
   t.mock.method(Connection.prototype, "unary", function (...rest) {
     return arrival.then(() => unary.apply(this, rest));
   });
-  t.mock.method(Connection.prototype, "stream", async function* (...rest) {
-    await arrival;
-    yield* answers.apply(this, rest);
-  });
+  for (const method of ["stream", "watch"]) {
+    const answers = Connection.prototype[method];
+    t.mock.method(Connection.prototype, method, async function* (...rest) {
+      await arrival;
+      yield* answers.apply(this, rest);
+    });
+  }
   const handle = (event) => (handled.push(event), stop.abort());
   const [page, watched] = await Promise.all([
     client.read(stream, { since }),
@@ -208,7 +211,7 @@ test("a duration counts from the call, though that is slow to arrive", async (t)
 test("now is the time of the call, though that is slow to arrive", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
   const { Cluster } = await import(new URL("cluster.js", import.meta.resolve("@harborline/tideline")));
-  const [{ unary, stream: answers }, stream, overtook] = [Connection.prototype, unique(), []];
+  const [{ unary, watch }, stream, overtook] = [Connection.prototype, unique(), []];
   const other = new Tideline({ timeoutMs: 60_000 });
   t.after(() => other.close());
   const dates = t.mock.method(Cluster.prototype, "date").mock;
@@ -229,9 +232,9 @@ test("now is the time of the call, though that is slow to arrive", async (t) => 
     if (call.path.endsWith("/Read") && call.body.includes(stream)) await overtake();
     return await unary.call(this, call, ...rest);
   });
-  t.mock.method(Connection.prototype, "stream", async function* (call, ...rest) {
-    if (call.body.includes(stream)) await overtake();
-    yield* answers.call(this, call, ...rest);
+  t.mock.method(Connection.prototype, "watch", async function* (request, ...rest) {
+    if (request.stream === stream) await overtake();
+    yield* watch.call(this, request, ...rest);
   });
 
   await append("before the read");

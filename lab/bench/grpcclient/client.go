@@ -1,11 +1,11 @@
-// Package grpcclient is the bench's client for `--api grpc`. It does what docs/api.md
-// asks of a caller in any language, with the generated gRPC stubs and nothing else:
+// Package grpcclient is the bench's client for `--api grpc`. It sends what the TypeScript package
+// does, with the generated gRPC stubs and nothing else:
 //
-//   - It talks to one node at a time, and leaves it when the pulse stops (client.go).
-//   - It sends appends and renewals on pipelines, and sends what has no outcome to the
-//     next node, in order and with the same producer and sequences (pipeline.go).
-//   - It takes a renewal that has failed to other nodes, however well its own looks (elsewhere.go).
-//   - It repeats other calls (calls.go), and resumes watches from their cursors (watch.go).
+//   - It talks to one node at a time (client.go), and leaves it when the pulse stops or its standby says so (standby.go).
+//   - It sends appends on a pipeline, and sends what has no outcome to the next node,
+//     in order and with the same producer and sequences (pipeline.go).
+//   - It renews in batches, and takes those that fail to its standby (renewals.go).
+//   - It repeats other calls (calls.go), has all its watches on one call (watches.go), and resumes them from their cursors (watch.go).
 //
 // It borrows the Go client's result types, so that the bench records both alike. The
 // checker needs offsets where the API gives only cursors, so it also decodes those. No
@@ -13,6 +13,7 @@
 package grpcclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -25,7 +26,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -83,17 +83,18 @@ type Client struct {
 	keys      atomic.Uint64
 	producer  string
 
-	appends  *pipeline[*api.AppendRequest]
-	renewals *pipeline[*api.LeaseRequest]
-	// scouted is a connection to the next node, or nil. One visit sets it, and the next takes it.
-	scouted *grpc.ClientConn
+	// order has Config.Addrs in an order of the client's own, so that those which leave a node spread over all the others.
+	order   []string
+	appends *pipeline
+	// standby is nil while there is none.
+	standby atomic.Pointer[visit]
 
 	mu sync.Mutex // guards the rest
 	// visit is nil between nodes. arrived is closed when the next visit begins.
 	visit   *visit
 	arrived chan struct{}
-	// spares has a connection for each node that has been given a renewal by itself.
-	spares map[string]*grpc.ClientConn
+	// renewals are about to be sent.
+	renewals []*renewal
 }
 
 // A visit is the time spent with one node. Its context carries the token, and ends
@@ -101,17 +102,21 @@ type Client struct {
 type visit struct {
 	ctx     context.Context
 	service api.TidelineClient
+	// plainWatches is set if the node has no WatchPipeline.
+	plainWatches atomic.Bool
+
+	mu        sync.Mutex
+	watchCall *watchCall
 }
 
 // New returns a client, which connects in the background.
 func New(config Config) *Client {
 	c := &Client{config: config, keyPrefix: rand.Text()[:16], producer: rand.Text(), arrived: make(chan struct{})}
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.spares = map[string]*grpc.ClientConn{}
-	c.appends = newPipeline(config.Timeout, func(r *api.AppendRequest, sequence uint64) { r.Sequence = sequence })
-	c.renewals = newPipeline[*api.LeaseRequest](renewalTry, nil)
-	c.appends.sheds, c.renewals.sheds = config.Sheds, config.Sheds
-	c.renewals.repeat = c.renewElsewhere
+	for _, i := range mathrand.Perm(len(config.Addrs)) {
+		c.order = append(c.order, config.Addrs[i])
+	}
+	c.appends = newPipeline(config.Timeout, config.Sheds)
 	go c.roam()
 	if config.Sheds {
 		go c.keepDeadlines()
@@ -138,142 +143,109 @@ func (c *Client) keepDeadlines() {
 	for sleep(c.life, nodesHeadStart) {
 		c.appends.dropStale()
 		c.appends.endOverdue()
-		c.renewals.dropStale()
-		c.renewals.endOverdue()
 	}
 }
 
-// roam visits node after node. Each client has an order of its own, so those that leave
-// a node spread over all the others.
+// roam visits node after node.
 func (c *Client) roam() {
-	defer c.renewals.close()
 	defer c.appends.close()
-	defer func() {
-		if c.scouted != nil {
-			c.scouted.Close()
-		}
-	}()
-	order := mathrand.Perm(len(c.config.Addrs))
-	for allowed, failures, i := api.PulseTimeout, 0, 0; c.life.Err() == nil; i++ {
+	var next way
+	for allowed, failures := api.PulseTimeout, 0; c.life.Err() == nil; {
 		began := time.Now()
-		err := c.stayWith(c.config.Addrs[order[i%len(order)]], c.config.Addrs[order[(i+1)%len(order)]], allowed)
+		var err error
+		next, err = c.stayWith(next, allowed)
 		c.appends.takeBack(err)
-		c.renewals.takeBack(err)
 		if time.Since(began) >= settledAfter {
 			allowed, failures = api.PulseTimeout, 0
 			continue
 		}
+		if err == errTakenOver {
+			continue
+		}
 		c.appends.slowStart(errors.Is(err, errCutOff) && time.Since(began) >= strandedAfter)
-		if failures++; failures%len(order) == 0 {
+		if failures++; failures%len(c.order) == 0 {
 			// The whole cluster may be busy, with a crowd such as this client is part of.
 			allowed = min(2*allowed, longestSilence)
 			sleep(c.life, lapPause/2+mathrand.N(lapPause))
 		}
 	}
+	if next.conn != nil {
+		next.conn.Close()
+	}
 }
 
-// stayWith uses a node for as long as it is good, and returns why it no longer is. next is the node to follow it.
-func (c *Client) stayWith(addr, next string, allowed time.Duration) error {
-	conn, err := c.connect(addr)
-	if err != nil {
-		return err
+// stayWith uses a node for as long as it is good. It returns where to go next, and why. Either way may have yet to be dialled.
+func (c *Client) stayWith(w way, allowed time.Duration) (next way, err error) {
+	next.place = w.place + 1
+	if w.conn == nil {
+		if w, err = c.dial(w.place); err != nil {
+			return next, err
+		}
 	}
-	defer conn.Close()
+	defer func() { go w.conn.Close() }() // It may wait for a silent node.
 	ctx, leave := context.WithCancelCause(c.life)
 	defer leave(nil)
 	ctx = c.withToken(ctx)
-	v := &visit{ctx, api.NewTidelineClient(conn)}
+	v := &visit{ctx: ctx, service: api.NewTidelineClient(w.conn)}
 	defer c.depart()
 
 	// The timer runs from the dial on, since a frozen node's kernel still accepts connections.
 	began, silence := time.Now(), time.AfterFunc(allowed, func() { leave(errSilent) })
 	defer silence.Stop()
-	late := make(chan struct{}, 1)
-	var messages atomic.Uint64
-	overdue := time.AfterFunc(api.PulseInterval, func() { signal(late) })
-	defer overdue.Stop()
-	arrive := sync.OnceFunc(func() { c.arrive(v) })
+	var helpers sync.WaitGroup
+	var standby, roomier way
+	var name string
+	var looking atomic.Bool
+	arrive := sync.OnceFunc(func() {
+		c.arrive(v)
+		helpers.Go(func() {
+			var why error
+			standby, why = c.keepStandby(ctx, w.place, name)
+			leave(why)
+		})
+	})
 	heard := func(message *api.Outcomes) {
 		if message.CutOff && !message.StillServes {
 			leave(errCutOff)
 			return
 		}
-		messages.Add(1)
-		overdue.Reset(api.PulseInterval)
 		if time.Since(began) < settledAfter {
 			silence.Reset(allowed)
 		} else {
 			silence.Reset(api.PulseTimeout)
 		}
+		if message.Node != "" && name == "" {
+			name = message.Node
+		}
 		arrive()
-	}
-
-	var pipelines errgroup.Group
-	pipelines.Go(func() error {
-		for {
-			select {
-			case <-late:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-			// A caller that has lately moved waits the whole silence, so that a busy cluster's don't move in herds.
-			if before := messages.Load(); time.Since(began) >= settledAfter {
-				if c.scout(ctx, next, func() bool { return messages.Load() == before }) {
-					leave(errSilent)
+		if message.Callers > 0 && !looking.Swap(true) {
+			helpers.Go(func() {
+				place := w.place + 1 + mathrand.N(max(len(c.order)-1, 1))
+				found, better := c.look(ctx, place, &api.StandbyRequest{Node: name, Callers: message.Callers})
+				if better {
+					roomier = found
+					leave(errTakenOver)
 				}
-			}
-		}
-	})
-	pipelines.Go(func() error {
-		call, err := v.service.AppendPipeline(ctx)
-		if err == nil {
-			err = c.appends.run(ctx, call.Recv, heard, sendAppends(call, c.producer))
-		}
-		leave(err)
-		return context.Cause(ctx)
-	})
-	pipelines.Go(func() error {
-		call, err := v.service.RenewPipeline(ctx)
-		if err == nil {
-			err = c.renewals.run(ctx, call.Recv, heard, func(b batch[*api.LeaseRequest]) error {
-				return call.Send(&api.RenewManyRequest{Leases: b.bodies, TimeoutMs: b.timeoutMs})
+				looking.Store(better)
 			})
 		}
-		leave(err)
-		return context.Cause(ctx)
-	})
-	return pipelines.Wait()
+	}
+
+	call, err := v.service.AppendPipeline(ctx)
+	if err == nil {
+		err = c.appends.run(ctx, call.Recv, heard, sendAppends(call, c.producer))
+	}
+	leave(err)
+	helpers.Wait()
+	if roomier.conn != nil && standby.conn != nil {
+		standby.conn.Close()
+	}
+	return cmp.Or(roomier, standby, next), context.Cause(ctx)
 }
 
-// connect returns the connection that a scout has left, or a new one.
-func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
-	if conn := c.scouted; conn != nil {
-		c.scouted = nil
-		return conn, nil
-	}
-	return c.dial(addr)
-}
-
-func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+addr, c.dialOptions()...)
-}
-
-// scout reports whether another node has a pulse while this one is still silent. If so, it leaves its connection for the next visit.
-func (c *Client) scout(ctx context.Context, addr string, stillSilent func() bool) bool {
-	conn, err := c.dial(addr)
-	if err != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, api.PulseTimeout)
-	defer cancel()
-	if call, err := api.NewTidelineClient(conn).RenewPipeline(ctx); err == nil {
-		if pulse, err := call.Recv(); err == nil && !pulse.CutOff && stillSilent() {
-			c.scouted = conn
-			return true
-		}
-	}
-	conn.Close()
-	return false
+func (c *Client) dial(place int) (way, error) {
+	conn, err := grpc.NewClient("passthrough:///"+c.order[place%len(c.order)], c.dialOptions()...)
+	return way{conn, place}, err
 }
 
 func signal(c chan<- struct{}) {

@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// renewalTry is how long a node gets for one try at a renewal. An append has only one.
-	renewalTry = 2 * time.Second
 	// batchSpread is how far apart the deadlines in one message may be. All get the earliest.
 	batchSpread = time.Second
 	// sequenceWindow is how far a new sequence may be above the floor. A shard has room
@@ -46,7 +44,7 @@ func (c *Client) AppendAsync(ctx context.Context, stream string, done func(clien
 	if !ok {
 		deadline = made.Add(c.config.Timeout)
 	}
-	c.appends.add(&request[*api.AppendRequest]{
+	c.appends.add(&request{
 		body: body, made: made, deadline: deadline,
 		done: func(w *api.WriteResponse, err error, doubtful bool) {
 			if err != nil {
@@ -59,29 +57,10 @@ func (c *Client) AppendAsync(ctx context.Context, stream string, done func(clien
 	return nil
 }
 
-// RenewAsync sends a renewal, and calls done with its outcome.
-func (c *Client) RenewAsync(_ context.Context, service, instance string, incarnation uint64, done func(error)) error {
-	c.renewals.add(&request[*api.LeaseRequest]{
-		body:     &api.LeaseRequest{Service: service, Instance: instance, Incarnation: incarnation},
-		deadline: time.Now().Add(c.config.Timeout),
-		done: func(_ *api.WriteResponse, err error, doubtful bool) {
-			if err != nil {
-				// That the lease has ended is final, whatever became of earlier tries.
-				err = failure(err, doubtful && worthRepeating(status.Code(err)))
-			}
-			done(err)
-		},
-	})
-	return nil
-}
-
-type sized interface{ SizeVT() int }
-
-type request[Body sized] struct {
-	body     Body
+type request struct {
+	body     *api.AppendRequest
 	deadline time.Time
-	// made is set for an append.
-	made time.Time
+	made     time.Time
 	// ended is set if its caller has been answered, though it is still in sent.
 	ended bool
 	// doubtful is set once a try has had an unknown outcome.
@@ -94,13 +73,9 @@ type request[Body sized] struct {
 
 // A pipeline holds requests from when they are made until they have an outcome, through
 // any number of calls to different nodes.
-type pipeline[Body sized] struct {
-	try time.Duration
-	// setSequence is nil unless the requests are numbered.
-	setSequence func(Body, uint64)
-	// repeat makes another try at a request that has failed.
-	repeat func(*request[Body])
-	wake   chan struct{}
+type pipeline struct {
+	try  time.Duration
+	wake chan struct{}
 	// sheds is Config.Sheds.
 	sheds bool
 	// spacing is the node's last word, as a time.Duration.
@@ -108,9 +83,9 @@ type pipeline[Body sized] struct {
 
 	mu     sync.Mutex // guards the rest
 	closed bool
-	unsent []*request[Body]
+	unsent []*request
 	// sent has those of the present call that have no outcome, by their index in it.
-	sent map[uint64]*request[Body]
+	sent map[uint64]*request
 	next uint64
 	// window bounds sent. It was opening at the last slow start.
 	window, opening int
@@ -122,8 +97,8 @@ type pipeline[Body sized] struct {
 }
 
 // A batch is the requests of one message, and what is true of them all.
-type batch[Body sized] struct {
-	bodies    []Body
+type batch struct {
+	bodies    []*api.AppendRequest
 	bytes     int
 	timeoutMs uint32
 	mark      *[]byte
@@ -131,17 +106,15 @@ type batch[Body sized] struct {
 	resent    bool
 }
 
-func newPipeline[Body sized](try time.Duration, setSequence func(Body, uint64)) *pipeline[Body] {
-	p := &pipeline[Body]{try: try, setSequence: setSequence, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
-	p.repeat, p.window, p.opening = p.add, math.MaxInt32, firstWindow
-	return p
+func newPipeline(try time.Duration, sheds bool) *pipeline {
+	return &pipeline{try: try, sheds: sheds, wake: make(chan struct{}, 1), sent: map[uint64]*request{}, window: math.MaxInt32, opening: firstWindow}
 }
 
 // sendAppends returns a function that sends batches on one call.
-func sendAppends(call api.Tideline_AppendPipelineClient, producer string) func(batch[*api.AppendRequest]) error {
+func sendAppends(call api.Tideline_AppendPipelineClient, producer string) func(batch) error {
 	var lastMark *[]byte
 	began := time.Now()
-	return func(b batch[*api.AppendRequest]) error {
+	return func(b batch) error {
 		message := &api.AppendManyRequest{Appends: b.bodies, TimeoutMs: b.timeoutMs, Floor: b.floor, Resent: b.resent}
 		message.SentMs = new(uint64(time.Since(began).Milliseconds()))
 		if b.mark != lastMark {
@@ -151,7 +124,7 @@ func sendAppends(call api.Tideline_AppendPipelineClient, producer string) func(b
 	}
 }
 
-func (p *pipeline[Body]) add(r *request[Body]) {
+func (p *pipeline) add(r *request) {
 	p.mu.Lock()
 	closed := p.closed
 	if !closed {
@@ -165,17 +138,17 @@ func (p *pipeline[Body]) add(r *request[Body]) {
 	p.wakeSender()
 }
 
-func (p *pipeline[Body]) setMark(mark []byte) {
+func (p *pipeline) setMark(mark []byte) {
 	p.mu.Lock()
 	p.mark = &mark
 	p.mu.Unlock()
 	p.wakeSender()
 }
 
-func (p *pipeline[Body]) wakeSender() { signal(p.wake) }
+func (p *pipeline) wakeSender() { signal(p.wake) }
 
 // run uses one call until it fails, which it must once ctx ends. It shows every message to heard.
-func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes, error), heard func(*api.Outcomes), send func(batch[Body]) error) error {
+func (p *pipeline) run(ctx context.Context, receive func() (*api.Outcomes, error), heard func(*api.Outcomes), send func(batch) error) error {
 	ctx, stopSending := context.WithCancel(ctx)
 	var sending sync.WaitGroup
 	defer sending.Wait()
@@ -199,7 +172,7 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 }
 
 // sendAll sends whatever has gathered while it sent the last message, and waits for more only if the node asks for that.
-func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) error) {
+func (p *pipeline) sendAll(ctx context.Context, send func(batch) error) {
 	for ctx.Err() == nil {
 		b := p.takeBatch()
 		switch {
@@ -219,12 +192,12 @@ func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) err
 // dropStale refuses the new requests that have waited two thirds of their time to be sent. They would
 // wait again in gRPC's buffers, and in a long overload each would reach the node just too late.
 // It ends any other that is unsent at its deadline.
-func (p *pipeline[Body]) dropStale() {
-	var dropped []*request[Body]
+func (p *pipeline) dropStale() {
+	var dropped []*request
 	p.mu.Lock()
 	now := time.Now()
-	p.unsent = slices.DeleteFunc(p.unsent, func(r *request[Body]) bool {
-		isNew := r.sequence == 0 && !r.made.IsZero()
+	p.unsent = slices.DeleteFunc(p.unsent, func(r *request) bool {
+		isNew := r.sequence == 0
 		stale := now.After(r.deadline) || (isNew && now.Sub(r.made) >= 2*r.deadline.Sub(now))
 		if stale {
 			dropped = append(dropped, r)
@@ -238,15 +211,14 @@ func (p *pipeline[Body]) dropStale() {
 }
 
 // takeBatch returns the next message's requests, with a timeout that is within all their deadlines.
-func (p *pipeline[Body]) takeBatch() batch[Body] {
+func (p *pipeline) takeBatch() batch {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	numbered := p.setSequence != nil
-	if len(p.unsent) == 0 || len(p.sent) >= p.window || (numbered && p.mark == nil) {
-		return batch[Body]{}
+	if len(p.unsent) == 0 || len(p.sent) >= p.window || p.mark == nil {
+		return batch{}
 	}
 	first := *p.unsent[0] // As it was before it was numbered.
-	b := batch[Body]{mark: cmp.Or(first.mark, p.mark), resent: first.sequence != 0}
+	b := batch{mark: cmp.Or(first.mark, p.mark), resent: first.sequence != 0}
 	timeout := p.try
 	mostBytes := batchBytes
 	if p.sheds {
@@ -257,13 +229,13 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 		if r.mark != first.mark || r.deadline.Sub(first.deadline).Abs() > batchSpread {
 			break
 		}
-		if numbered && !b.resent {
+		if !b.resent {
 			if len(p.sent) > 0 && p.sequence+1-p.floor() >= sequenceWindow {
 				break
 			}
 			p.sequence++
 			r.sequence, r.mark = p.sequence, b.mark
-			p.setSequence(r.body, r.sequence)
+			r.body.Sequence = r.sequence
 		}
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		p.sent[p.next] = r
@@ -276,14 +248,14 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 }
 
 // floor returns the lowest sequence without an outcome. Some request must be in sent.
-func (p *pipeline[Body]) floor() uint64 {
+func (p *pipeline) floor() uint64 {
 	for p.sent[p.oldest] == nil {
 		p.oldest++
 	}
 	return p.sent[p.oldest].sequence
 }
 
-func (p *pipeline[Body]) settle(outcome *api.Outcome) {
+func (p *pipeline) settle(outcome *api.Outcome) {
 	p.mu.Lock()
 	r := p.sent[outcome.Index]
 	delete(p.sent, outcome.Index)
@@ -308,15 +280,15 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 	}
 	r.doubtful = r.doubtful || !isRefusal(code)
 	if repeat && time.Until(r.deadline) > retryPause {
-		time.AfterFunc(retryPause, func() { p.repeat(r) })
+		time.AfterFunc(retryPause, func() { p.add(r) })
 		return
 	}
 	r.done(nil, status.Error(code, outcome.Message), r.doubtful)
 }
 
 // endOverdue gives up on the requests that were sent, once their time is over. Under overload a node reads them late.
-func (p *pipeline[Body]) endOverdue() {
-	var overdue []*request[Body]
+func (p *pipeline) endOverdue() {
+	var overdue []*request
 	p.mu.Lock()
 	now := time.Now()
 	for _, r := range p.sent {
@@ -332,9 +304,9 @@ func (p *pipeline[Body]) endOverdue() {
 
 // takeBack follows the end of a call. What was sent on it goes first on the next, in the
 // same order, and whatever has run out of time fails with cause.
-func (p *pipeline[Body]) takeBack(cause error) {
+func (p *pipeline) takeBack(cause error) {
 	p.mu.Lock()
-	var again, failed []*request[Body]
+	var again, failed []*request
 	for _, index := range slices.Sorted(maps.Keys(p.sent)) {
 		if r := p.sent[index]; !r.ended {
 			r.doubtful, again = true, append(again, r)
@@ -343,7 +315,7 @@ func (p *pipeline[Body]) takeBack(cause error) {
 	clear(p.sent)
 	p.next, p.oldest = 0, 0
 	now := time.Now()
-	p.unsent = slices.DeleteFunc(append(again, p.unsent...), func(r *request[Body]) bool {
+	p.unsent = slices.DeleteFunc(append(again, p.unsent...), func(r *request) bool {
 		over := p.closed || now.After(r.deadline)
 		if over {
 			failed = append(failed, r)
@@ -358,7 +330,7 @@ func (p *pipeline[Body]) takeBack(cause error) {
 
 // slowStart keeps the next call from being sent a whole backlog that it may never answer. If the
 // last one was stranded, the oldest requests may all be for a shard that is down, and the rest must get past.
-func (p *pipeline[Body]) slowStart(stranded bool) {
+func (p *pipeline) slowStart(stranded bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
@@ -370,7 +342,7 @@ func (p *pipeline[Body]) slowStart(stranded bool) {
 	p.window = p.opening
 }
 
-func (p *pipeline[Body]) close() {
+func (p *pipeline) close() {
 	p.mu.Lock()
 	p.closed = true
 	p.mu.Unlock()

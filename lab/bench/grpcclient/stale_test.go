@@ -10,7 +10,7 @@ import (
 // After a call has ended, the appends to be resent stand at the front of those that are unsent.
 func TestAnOverdueAppendEndsBehindOneThatIsToBeResent(t *testing.T) {
 	now, ended := time.Now(), false
-	p := &pipeline[*api.AppendRequest]{unsent: []*request[*api.AppendRequest]{
+	p := &pipeline{unsent: []*request{
 		{sequence: 1, made: now.Add(-time.Minute), deadline: now.Add(-30 * time.Second), done: func(*api.WriteResponse, error, bool) {}},
 		{made: now.Add(-time.Minute), deadline: now.Add(-30 * time.Second), done: func(*api.WriteResponse, error, bool) { ended = true }},
 	}}
@@ -22,7 +22,7 @@ func TestAnOverdueAppendEndsBehindOneThatIsToBeResent(t *testing.T) {
 // A repeat is sent after requests that have later deadlines.
 func TestAnOverdueAppendEndsBehindOneThatHasTimeLeft(t *testing.T) {
 	ended := false
-	p := &pipeline[*api.AppendRequest]{sent: map[uint64]*request[*api.AppendRequest]{
+	p := &pipeline{sent: map[uint64]*request{
 		0: {deadline: time.Now().Add(time.Hour)},
 		1: {deadline: time.Now().Add(-time.Minute), done: func(*api.WriteResponse, error, bool) { ended = true }},
 	}, next: 2}

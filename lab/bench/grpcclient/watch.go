@@ -20,8 +20,9 @@ type Watcher struct {
 	// following is set once the watch ends with the context of Next.
 	following bool
 
-	// call is nil while there is none. called is when it was made.
-	call    api.Tideline_WatchClient
+	// call receives, and is nil while there is none. called is when it was made, and at which node.
+	call    func() (*api.Event, error)
+	at      *visit
 	endCall func()
 	called  time.Time
 	// marks has what is left to yield of a prefix watch's progress mark.
@@ -52,24 +53,39 @@ func (w *Watcher) open() error {
 	if err != nil {
 		return err
 	}
+	request := &api.WatchRequest{Source: w.request.Source, After: w.request.After}
+	w.called, w.at = time.Now(), v
+	if !v.plainWatches.Load() {
+		f := v.watches().start(request)
+		unhook := context.AfterFunc(w.life, f.stop)
+		w.call = func() (*api.Event, error) { return f.receive(w.life) }
+		w.endCall = func() {
+			unhook()
+			f.stop()
+		}
+		return nil
+	}
 	ctx, cancel := context.WithCancel(v.ctx)
 	unhook := context.AfterFunc(w.life, cancel)
 	w.endCall = func() {
 		unhook()
 		cancel()
-		w.call = nil
 	}
-	w.called = time.Now()
-	w.call, err = v.service.Watch(ctx, &api.WatchRequest{Source: w.request.Source, After: w.request.After})
+	call, err := v.service.Watch(ctx, request)
 	if err != nil {
 		w.endCall()
+		return err
 	}
-	return err
+	w.call = call.Recv
+	return nil
 }
 
-// pauseAfter reports whether the watch should be resumed after err, and if so waits a little.
+// pauseAfter reports whether the watch should be resumed after err, and if so waits a little, unless the client has moved.
 func (w *Watcher) pauseAfter(err error) bool {
-	return err != client.ErrClosed && worthRepeating(status.Code(err)) && sleep(w.life, retryPause)
+	if err == client.ErrClosed || !worthRepeating(status.Code(err)) || w.life.Err() != nil {
+		return false
+	}
+	return (w.at != nil && w.at.ctx.Err() != nil) || sleep(w.life, retryPause)
 }
 
 // Next waits for the next event. The watch ends with the context of the first Next.
@@ -116,9 +132,10 @@ func (w *Watcher) receive() (*api.Event, error) {
 			return nil, err
 		}
 	}
-	e, err := w.call.Recv()
+	e, err := w.call()
 	if err != nil {
 		w.endCall()
+		w.call = nil
 	}
 	return e, err
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -67,7 +68,7 @@ func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
 	} else if config.Token != "" {
 		config.TLS = new(tls.Config) // The system's authorities.
 	}
-	return &machineClient{grpcCaller{grpcclient.New(config)}}, nil
+	return &machineClient{grpcCaller{grpcclient.New(config), time.Now().Add(-rand.N(time.Minute))}}, nil
 }
 
 type goCaller struct {
@@ -104,7 +105,11 @@ func (c goCaller) watch(ctx context.Context, w *watcher) (watch, error) {
 	return c.WatchShard(ctx, w.shard, options)
 }
 
-type grpcCaller struct{ *grpcclient.Client }
+type grpcCaller struct {
+	*grpcclient.Client
+	// phase is a time at which it would have renewed.
+	phase time.Time
+}
 
 func (c grpcCaller) watch(ctx context.Context, w *watcher) (watch, error) {
 	request := &api.WatchRequest{After: string(w.cursor)}

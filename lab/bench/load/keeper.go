@@ -28,7 +28,7 @@ type timedKeeper struct {
 }
 
 func (c grpcCaller) register(ctx context.Context, in client.Instance, o client.LeaseOptions) (keeper, client.Ack, error) {
-	first := time.Now().Add(rand.N(o.RenewEvery))
+	first := c.firstRenewal(o.RenewEvery)
 	ack, err := c.RegisterOnce(ctx, in, false)
 	if err != nil {
 		return nil, client.Ack{}, err
@@ -38,9 +38,17 @@ func (c grpcCaller) register(ctx context.Context, in client.Instance, o client.L
 }
 
 func (c grpcCaller) resume(_ context.Context, in client.Instance, o client.LeaseOptions) (keeper, error) {
-	k := keep(c, in, o, time.Now().Add(rand.N(o.RenewEvery)))
+	k := keep(c, in, o, c.firstRenewal(o.RenewEvery))
 	k.renew(time.Now())
 	return k, nil
+}
+
+// firstRenewal picks one of a few phases. In the packages, a renewal that has waited three quarters
+// of its time joins another's batch, so a client's leases come to be renewed in at most four.
+func (c grpcCaller) firstRenewal(every time.Duration) time.Time {
+	const phases = 4
+	step := every / phases
+	return c.phase.Add((time.Since(c.phase)/step + 1 + rand.N[time.Duration](phases)) * step)
 }
 
 func keep(c caller, in client.Instance, o client.LeaseOptions, first time.Time) *timedKeeper {

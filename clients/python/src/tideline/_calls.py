@@ -1,15 +1,14 @@
 """Makes any call that has one answer, and has a write say what it replaces. See REVISIONS in api/tideline.proto."""
 
 import hashlib
-import re
 from copy import deepcopy
 from typing import Any
 
 from . import tideline_pb2 as api
 from ._cluster import Cluster
+from ._connection import READS
 from ._errors import ConflictError, TidelineError, UnknownOutcomeError, unknown
 
-_READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
 # A write that has any of these is the caller's own business.
 _CONDITIONS = {"seen", "revision", "incarnation", "replaces", "if_absent", "if_last", "only_forwards", "force"}
 # By method, the field of a conflict that the request's next try must name.
@@ -32,7 +31,7 @@ _NAMED = {
 
 
 async def call(cluster: Cluster, method: str, request: Any, deadline: float) -> Any:
-    if _READS.match(method):
+    if READS.match(method):
         return await cluster.call(method, request, object, None, deadline)
     if method not in _NAMED or any(field.name in _CONDITIONS for field, _ in request.ListFields()):
         return await cluster.call(method, request, object, "fail", deadline)

@@ -73,6 +73,7 @@ class Tideline:
         request = api.AppendRequest(
             stream=stream, events=map(_bytes, events), headers=headers, if_last=if_last, fence=fence
         )
+        self._cluster.calls += 1
         return self._cluster.producer.append(request)
 
     async def read(

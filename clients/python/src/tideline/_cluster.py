@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import os
@@ -16,11 +17,12 @@ from ._clock import NodeClock
 from ._config import Config
 from ._connection import Connection
 from ._errors import RefusedError, TidelineError, is_transient, unknown
+from ._keeper import Keeper
 from ._leeway import allow
 from ._names import Address, Names
 from ._producer import Producer
-from ._renewals import Renewals
-from ._waiting import StartingLine, Watchdog, ms_since, pause, wait
+from ._standby import Standby
+from ._waiting import StartingLine, TimeSlice, Watchdog, ms_since, pause, wait
 from .tideline_pb2 import ConsumeRequest, Outcomes, ReadRequest, WatchRequest
 
 # The silence that a node is allowed. It doubles after each lap in which no node would do.
@@ -35,6 +37,8 @@ STRANDED_AFTER = 1
 LONGEST_FAREWELL = 2
 # A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long.
 WARN_AFTER = 5
+# A client keeps a standby once it has made so many calls in a second, or has a watch or a member.
+BUSY_CALLS = 3
 
 log = logging.getLogger("tideline")
 
@@ -77,7 +81,12 @@ class Cluster:
         # Each group's member that has yet to leave, and what tells it that the client is closing.
         self.members: dict[object, Callable[[], None]] = {}
         self.names = Names(config.addrs)
-        self.renewals = Renewals(self)
+        self.keeper = Keeper(self)
+        self.standby = Standby(self)
+        # Each is given the name of a node that the other nodes have found silent.
+        self.on_silence: set[Callable[[str], None]] = set()
+        # The calls and appends of the present second.
+        self.calls = 0
         # The address that the client is at, or is trying, and its connection while the node has a pulse.
         self.addr: Address | None = None
         self.node: Connection | None = None
@@ -86,7 +95,10 @@ class Cluster:
         self._warn_at = monotonic() + WARN_AFTER
         # That of the last node to tell the time.
         self._clock: NodeClock | None = None
+        # Set from `leave` until the client has left.
+        self._is_invited = False
         self.starting = StartingLine()
+        self.time_slice = TimeSlice()
         self._changed = asyncio.Event()
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -186,20 +198,27 @@ class Cluster:
                 request.asked_by_unix_ms = self._clock.latest(asked)
 
     async def _sweep(self) -> None:
-        while True:
+        for tick in itertools.count():
             await asyncio.sleep(0.1)
             self.producer.expire(monotonic(), lambda: self._timed_out(self._trouble))
+            if self.calls >= BUSY_CALLS:
+                self.standby.start()
+            if tick % 10 == 0:
+                self.calls = 0
 
     async def _roam(self) -> None:
         silence, failures = SHORTEST_SILENCE, 0
         await self._await_addresses()
         while True:
             began = monotonic()
-            self.addr = self.addr_after(1)
-            await self._visit(self.addr, silence)
+            node = self.standby.take() or self.dial(self.addr_after(1))
+            self.addr, self._is_invited = node.addr, False
+            await self._visit(node, silence)
             self.names.refresh(self.addr)
             if monotonic() - began >= SETTLED_AFTER:
                 silence, failures = SHORTEST_SILENCE, 0
+                continue
+            if self._is_invited:
                 continue
             self.producer.slow_start(monotonic() - began >= STRANDED_AFTER)
             failures += 1
@@ -216,11 +235,17 @@ class Cluster:
             await self.names.await_answer(0.25)
             self.names.refresh()
 
-    async def _visit(self, addr: Address, silence: float) -> None:
+    def leave(self, why: str, grace: float) -> None:
+        """Moves to the standby, which has asked for that. See Connection.retire."""
+        assert self.node
+        self._is_invited = True
+        self.node.retire(why, grace)
+
+    async def _visit(self, node: Connection, silence: float) -> None:
         """Uses a node for as long as it is good."""
-        clock, node = NodeClock(), self.dial(addr)
+        clock = NodeClock()
         # It runs from the dial on, since a frozen node's kernel still accepts connections.
-        watchdog = Watchdog(silence, lambda: node.close(f"{addr} is silent"))
+        watchdog = Watchdog(silence, lambda: node.close(f"{node.addr} is silent"))
         with contextlib.closing(watchdog), node.pipeline() as call:
             sending = self.spawn(self._send(call))
             sending.add_done_callback(self._halt_if_cancelled)
@@ -234,7 +259,8 @@ class Cluster:
                 sending.remove_done_callback(self._halt_if_cancelled)
             sending.cancel()
         self._move(None, self.names.explain(why))
-        node.close(why.message)
+        if node.is_open:
+            node.close(why.message)
         self.producer.detach(why)
         if why.code == "UNAUTHENTICATED":
             self.producer.expire(math.inf, lambda: why)
@@ -289,6 +315,11 @@ class Cluster:
                 raise TidelineError("UNAVAILABLE", f"{node.addr} is cut off from the cluster, or from a shard")
             if not self.node:
                 self._move(node, None)
+                self.standby.review()
+            if message.members and node.name in (node.addr.given, node.addr.target):  # It has passed no balancer.
+                self.names.learn(message.members)
+            if message.callers:
+                self.standby.look_around(node, message.callers)
 
     def _move(self, to: Connection | None, trouble: TidelineError | None) -> None:
         if self.node:
@@ -331,6 +362,7 @@ class Cluster:
     ) -> T:
         """Makes a call until it has a final answer, at whichever node the client is with."""
         deadline, doubtful = deadline or self.deadline(), False
+        self.calls += 1
         try:
             while True:
                 node = await self.current(deadline)
@@ -342,7 +374,8 @@ class Cluster:
                     doubtful |= in_doubt is not None and error.code != "ABORTED"
                     if doubtful and in_doubt == "fail":
                         raise
-                    await pause()
+                    if node.is_open:  # Otherwise the next try is at another.
+                        await pause()
                     if monotonic() >= deadline:
                         raise self._timed_out(error) from None
         except TidelineError as error:

@@ -2,7 +2,8 @@ import contextlib
 import math
 import os
 import re
-from collections.abc import Iterable
+import threading
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -12,6 +13,9 @@ from ._errors import RefusedError, invalid
 from ._numbers import number
 
 HISTORY_HEADER = "tideline-history"
+
+# The thread that renews leases hears of histories too.
+_noting = threading.Lock()
 
 _ADDR = re.compile(r"(?:(?:https?|grpc|tcp|tideline)://)?((?:[\w.-]+|\[[\w:.%]+\]):(\d+))/?", re.IGNORECASE | re.ASCII)
 
@@ -48,6 +52,17 @@ class Config:
     def history(self) -> str:
         """The latest that an answer has named. See ONE HISTORY in api/tideline.proto."""
         return self.metadata.get(HISTORY_HEADER, "")
+
+    def note_history(self, header: Mapping[str, str]) -> str:
+        """Returns the history that an answer's header names, or "". Later calls name the latest."""
+        name = header.get(HISTORY_HEADER) or ""
+        with _noting:
+            if name > self.history:
+                self.metadata[HISTORY_HEADER] = name
+        return name
+
+    def headers(self) -> tuple[tuple[str, str], ...]:
+        return tuple(self.metadata.copy().items())
 
 
 def _parse_addr(text: str) -> str:

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import functools
+import re
 from collections.abc import AsyncGenerator, Callable, Iterator
 from typing import Any
 from urllib.parse import quote
@@ -10,12 +11,17 @@ from google.protobuf.message import Message
 from google.protobuf.message_factory import GetMessageClass
 
 from . import tideline_pb2
-from ._config import HISTORY_HEADER, Config
-from ._errors import TidelineError, from_status
+from ._config import Config
+from ._errors import SilenceError, TidelineError, from_status
+from ._feeds import Feeds
 from ._names import Address
 from ._waiting import Watchdog
 
 SERVICE = tideline_pb2.DESCRIPTOR.services_by_name["Tideline"]
+
+READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
+# These writes lose nothing by being repeated at another node.
+_KEYED = {"Register"}
 
 # A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest.
 CROWDED_AT = 2048
@@ -33,16 +39,21 @@ _OPTIONS = {
 }
 
 
-class SilenceError(TidelineError):
-    """A stream has had no message for too long."""
-
-
 @functools.cache
-def _describe(method: str) -> tuple[str, Any, Any]:
+def describe(method: str) -> tuple[str, Any, Any]:
     """Returns a method's path, encoder and decoder."""
     found = SERVICE.methods_by_name[method]
     request, response = GetMessageClass(found.input_type), GetMessageClass(found.output_type)
     return f"/{SERVICE.full_name}/{method}", request.SerializeToString, response.FromString
+
+
+def channel_for(interface: Any, addr: Address, config: Config) -> Any:
+    """Dials with `grpc` or `grpc.aio`."""
+    target = f"{'ipv6' if ':' in addr.ip else 'ipv4'}:{quote(addr.target, safe='[]:')}"
+    options = [*_OPTIONS.items(), ("grpc.default_authority", addr.given)]  # TLS checks the authority's host.
+    if config.tls:
+        return interface.secure_channel(target, config.tls.credentials(), options)
+    return interface.insecure_channel(target, options)
 
 
 class Connection:
@@ -54,26 +65,24 @@ class Connection:
         self.name = ""
         # The one in which its appends are stored, once its pipeline has answered.
         self.history: str | None = None
-        self._tls = config.tls
+        self._config = config
         self.channel = self._dial()
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
         self.channels = {self.channel: 0}
-        self._metadata = config.metadata
         self._on_close = on_close
-        self._calls: set[grpc.aio.Call] = set()
+        # Each call, and whether it is a write whose outcome would be unknown if it were cancelled.
+        self._calls: dict[grpc.aio.Call, bool] = {}
+        self._feeds: Feeds | None = None
+        # Why it takes no more calls. Some may go on until it is gone.
         self._closed = ""
-        self._closing = False
+        self._closing = self._gone = False
 
     def _dial(self) -> grpc.aio.Channel:
-        target = f"{'ipv6' if ':' in self.addr.ip else 'ipv4'}:{quote(self.addr.target, safe='[]:')}"
-        options = [*_OPTIONS.items(), ("grpc.default_authority", self.addr.given)]  # TLS checks the authority's host.
-        if self._tls:
-            return grpc.aio.secure_channel(target, self._tls.credentials(), options)
-        return grpc.aio.insecure_channel(target, options)
+        return channel_for(grpc.aio, self.addr, self._config)
 
     @contextlib.contextmanager
     def _uncrowded_channel(self) -> Iterator[grpc.aio.Channel]:
-        self._check_open()
+        self.check_open()
         channel = next((one for one, calls in self.channels.items() if calls < CROWDED_AT), None) or self._dial()
         self.channels[channel] = self.channels.get(channel, 0) + 1
         try:
@@ -85,7 +94,7 @@ class Connection:
     def is_open(self) -> bool:
         return not self._closed
 
-    def _check_open(self) -> None:
+    def check_open(self) -> None:
         if self._closed:
             raise TidelineError("UNAVAILABLE", self._closed)
 
@@ -93,14 +102,14 @@ class Connection:
     def _call(
         self, kind: Any, method: str, *request: Message, seconds: float | None = None, quiet: bool = False
     ) -> Iterator[Any]:
-        self._check_open()
-        metadata = self._metadata | {"tideline-quiet": "1"} if quiet else self._metadata
-        call = kind(*_describe(method))(*request, metadata=tuple(metadata.items()), timeout=seconds)
-        self._calls.add(call)
+        self.check_open()
+        metadata = (*self._config.headers(), *([("tideline-quiet", "1")] if quiet else []))
+        call = kind(*describe(method))(*request, metadata=metadata, timeout=seconds)
+        self._calls[call] = kind == self.channel.unary_unary and not READS.match(method) and method not in _KEYED
         try:
             yield call
         finally:
-            self._calls.remove(call)
+            del self._calls[call]
             call.cancel()
             if self._closing and not self._calls:
                 self.close()
@@ -128,11 +137,7 @@ class Connection:
             raise
 
     async def note_history(self, call: Any) -> str:
-        """Returns the history that an answered call's header names, or "". Later calls name the latest."""
-        name: str = (await call.initial_metadata()).get(HISTORY_HEADER) or ""
-        if name > self._metadata.get(HISTORY_HEADER, ""):
-            self._metadata[HISTORY_HEADER] = name
-        return name
+        return self._config.note_history(await call.initial_metadata())
 
     async def unary(self, method: str, request: Message, seconds: float) -> Any:
         with self._call(self.channel.unary_unary, method, request, seconds=seconds) as call:
@@ -140,15 +145,14 @@ class Connection:
             await self.note_history(call)
             return answer
 
-    async def answers(self, method: str, request: Message, seconds: float) -> AsyncGenerator[Any]:
-        """Yields the answers of a call that has one request and an end."""
+    async def pages(self, method: str, request: Message, seconds: float) -> list[Any]:
+        """Returns the answers of a call that has one request and an end."""
+        pages = []
         with self._call(self.channel.unary_stream, method, request, seconds=seconds) as call:
             while (answer := await self.result(call.read())) is not grpc.aio.EOF:
                 await self.note_history(call)
-                yield answer
-
-    async def pages(self, method: str, request: Message, seconds: float) -> list[Any]:
-        return [page async for page in self.answers(method, request, seconds)]
+                pages.append(answer)
+        return pages
 
     async def stream(self, method: str, request: Message, silence: float) -> AsyncGenerator[Any]:
         """Yields the answers of a call that has no end. It raises SilenceError after so many seconds without one."""
@@ -165,13 +169,37 @@ class Connection:
                 watchdog.heard()
                 answer = await self.read(call, watchdog)
 
+    async def watch(self, request: tideline_pb2.WatchRequest, silence: float) -> AsyncGenerator[list[Any]]:
+        """Is `stream` for a watch, and yields its events some at a time."""
+        self.check_open()
+        if not self._feeds or (self._feeds.error and not self._lacks_feeds()):
+            self._feeds = Feeds(self)
+        if not self._lacks_feeds():
+            try:
+                async with contextlib.aclosing(self._feeds.watch(request, silence)) as parts:
+                    async for events in parts:
+                        yield events
+            except TidelineError:
+                if not self._lacks_feeds():
+                    raise
+        async with contextlib.aclosing(self.stream("Watch", request, silence)) as answers:
+            async for event in answers:
+                yield [event]
+
+    def _lacks_feeds(self) -> bool:
+        """Whether the node is of release 0.4.0."""
+        return bool(self._feeds and self._feeds.error and self._feeds.error.code == "UNIMPLEMENTED")
+
+    def duplex(self, method: str) -> contextlib.AbstractContextManager[Any]:
+        return self._call(self.channel.stream_stream, method)
+
     def pipeline(self) -> contextlib.AbstractContextManager[Any]:
         """A call for appends. It has no pulse, behind which a busy event loop would never get to the outcomes."""
         return self._call(self.channel.stream_stream, "AppendPipeline", quiet=True)
 
     def pulse(self) -> contextlib.AbstractContextManager[Any]:
         """A call that has nothing but the node's pulse."""
-        return self._call(self.channel.stream_stream, "RenewPipeline")
+        return self.duplex("RenewPipeline")
 
     async def read(self, call: Any, watchdog: Watchdog | None = None) -> Any:
         if (answer := await self.result(call.read(), watchdog)) is grpc.aio.EOF:
@@ -183,10 +211,19 @@ class Connection:
         if not self._calls:
             self.close()
 
+    def retire(self, why: str, grace: float) -> None:
+        """Is `close`, but the writes that are under way have so long to finish. The node may well answer them."""
+        self._closed = self._closed or why
+        for call, is_write in self._calls.items():
+            if not is_write:
+                call.cancel()
+        asyncio.get_running_loop().call_later(grace, self.close)
+        self.close_when_idle()
+
     def close(self, why: str = "the connection is closed") -> None:
         """Ends every call. Each fails as UNAVAILABLE, which leaves its outcome open."""
-        if not self._closed:
-            self._closed = why
+        if not self._gone:
+            self._closed, self._gone = self._closed or why, True
             for call in self._calls:
                 call.cancel()
             self._on_close(self)

@@ -42,6 +42,10 @@ class LeaseLostError(TidelineError):
     """A lease has ended, or has gone a TTL without a renewal. Another holder may have taken over."""
 
 
+class SilenceError(TidelineError):
+    """A stream has had no message for too long."""
+
+
 class RetryAfter(Exception):
     """A handler raises this to have its event tried again no sooner than `seconds`, up to an hour.
 

@@ -45,6 +45,7 @@ async def consume(
     joined, backoff, asked = False, FIRST_BACKOFF, monotonic()
     while not cluster.halted:
         via = await cluster.current(math.inf)
+        cluster.standby.start()
         cluster.date(request, asked)
         member = _Member(cluster, via, request, handler, on_resync)
         began = monotonic()
@@ -126,6 +127,8 @@ class _Member:
         # The call's own connection, which the member keeps when the client leaves a node. It is None between calls.
         self._node: Connection | None = cluster.dial(via.addr)
         self._receiver: _Receiver | None = None
+        # What the call's node calls itself.
+        self._node_name = ""
         self._answered = self._leaving = False
         # Set once a node has said that another can take the member over, and once no node has it or can be given it.
         self._portable = self._lost = False
@@ -150,6 +153,7 @@ class _Member:
         _draining.set(self._draining)
         self._call(self._request)
         cluster.members[self] = lambda: self.end(closed_error())
+        cluster.on_silence.add(self._flee)
         if cluster.halted:
             self._stop()
         try:
@@ -161,6 +165,7 @@ class _Member:
             raise
         finally:
             del cluster.members[self]
+            cluster.on_silence.remove(self._flee)
             self._expiry.cancel()
             self._hang_up()
         assert self._why
@@ -194,6 +199,10 @@ class _Member:
                 await self._resume(seconds)
             elif await self._report(self._node, seconds, leave=True) or not self._is_resumable():
                 return
+
+    def _flee(self, silent: str) -> None:
+        if silent == self._node_name and self._answered and self._is_resumable():
+            self._hang_up()
 
     def _is_resumable(self) -> bool:
         """One that has never acknowledged has nothing to keep, and may fail alike at every node."""
@@ -317,7 +326,7 @@ class _Member:
                     return
                 self._portable |= batch.resumable
                 if not self._answered:
-                    self._answered, self.name = True, batch.member
+                    self._answered, self.name, self._node_name = True, batch.member, batch.node
                     self._request.generation = batch.generation  # The next member must not make the group anew.
                     self._changed.set()
                     await self._valid.wait()

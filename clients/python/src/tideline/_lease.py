@@ -56,7 +56,7 @@ class Lease:
         self._updating = asyncio.Lock()
         self._ended = asyncio.Event()
         self._renewal = Renewal(self._name, registration.ttl_ms / 1000, sent, self._end)
-        cluster.renewals.add(self._renewal)
+        cluster.keeper.add(self._renewal)
 
     @property
     def fence(self) -> api.FencingToken:
@@ -82,7 +82,7 @@ class Lease:
 
     def _end(self, why: LeaseLostError | None) -> None:
         self.error = self.error or why or LeaseLostError("CANCELLED", "the holder has ended the lease")
-        self._cluster.renewals.remove(self._renewal)
+        self._cluster.keeper.remove(self._renewal)
         self._ended.set()
 
     async def update(

@@ -8,8 +8,9 @@ from dataclasses import dataclass
 from time import monotonic
 from typing import TYPE_CHECKING
 
-from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, from_code
+from ._names import Address
+from ._threaded import ThreadedConnection
 from ._twin import Twin
 from ._waiting import pause, wait
 from .tideline_pb2 import LeaseRequest, Outcomes, RenewManyRequest
@@ -24,6 +25,9 @@ SHORTEST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
 # A try joins the batch of another once this much of its own wait is over. So leases come to be renewed together.
 READY_AFTER = 0.75
 
+# A lease is renewed only if the program's loop has taken a turn since this much of its TTL has passed.
+TURN_AFTER = 0.25
+
 _ENDINGS = {"NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED"}
 
 
@@ -35,11 +39,11 @@ class Renewal:
     ttl: float
     # When the last acknowledged try, or the registration, was sent.
     renewed: float
-    # Ends the lease, with the cluster's reason if there is one.
+    # Ends the lease, with the cluster's reason if there is one. It is for the program's loop to call.
     end: Callable[[LeaseLostError | None], None]
     # When the last try was sent, and on which connection.
     sent: float = -math.inf
-    way: Connection | None = None
+    way: ThreadedConnection | None = None
     # The next try may be sent from the first of these times, and must be at the second.
     ready: float = math.inf
     due: float = math.inf
@@ -47,41 +51,69 @@ class Renewal:
 
 
 class Renewals:
-    """Renews all of a client's leases, in batches.
+    """Renews all of a client's leases, in batches. All but its constructor runs on the thread of its `loop`.
 
-    A lease is renewed at the client's node after a third of its TTL. If that fails, or has no answer for a sixth,
-    further tries go to the twin and the client's node in turn. Each try runs on for half the TTL, and any answer
+    A lease is renewed at one of two nodes after a third of its TTL. If that fails, or has no answer for a sixth,
+    further tries go to the other and the first in turn. Each try runs on for half the TTL, and any answer
     counts. So however long an outage lasts, a lease has about four tries under way at most, and no task of its own.
 
-    First tries go by RenewMany, whose one answer takes a busy event loop the fewest turns. That waits for the slowest
-    shard, so the node gets only a tenth of the TTL. Further tries go by RenewPipeline, which answers each by itself.
+    First tries go by RenewMany, which has only one answer. That waits for the slowest shard, so the
+    node gets only a tenth of the TTL. Further tries go by RenewPipeline, which answers each by itself.
     """
 
-    def __init__(self, cluster: "Cluster") -> None:
-        self._cluster = cluster
-        self._twin = Twin(cluster)
+    def __init__(
+        self, cluster: "Cluster", ask_for_turn: Callable[[], None], lose: Callable[[Renewal, LeaseLostError], None]
+    ) -> None:
+        self.loop = asyncio.SelectorEventLoop()
+        self._config = cluster.config
+        self._ask_for_turn = ask_for_turn
+        self._lose = lose
+        # The first begins at the client's own node. They change places when only the second has answered.
+        one: Twin[ThreadedConnection] = Twin(cluster, self._dial, lambda: other.connection, first_step=0)
+        other: Twin[ThreadedConnection] = Twin(cluster, self._dial, lambda: one.connection)
+        self._first, self._second = one, other
+        self._connections: set[ThreadedConnection] = set()
+        self._tries: set[asyncio.Task[None]] = set()
         self._leases: set[Renewal] = set()
         self._wake_at = math.inf
-        self._woken = asyncio.Event()
-        # It begins with the first lease.
-        self._loop: asyncio.Task[None] | None = None
+        self._woken, self._stopped = asyncio.Event(), asyncio.Event()
+        # When the program's loop is last known to have taken a turn, and whether it has been asked for another.
+        self._turned, self._asked = -math.inf, False
+
+    def run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(self._serve())
+        for connection in list(self._connections):
+            connection.close()
+
+    async def _serve(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(work) for work in (self._run(), self._first.keep(), self._second.keep())]
+            await self._stopped.wait()
+            for task in tasks:
+                task.cancel()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    def _dial(self, addr: Address) -> ThreadedConnection:
+        connection = ThreadedConnection(addr, self._config, self._connections.remove)
+        self._connections.add(connection)
+        return connection
 
     def add(self, lease: Renewal) -> None:
         self._leases.add(lease)
         self._schedule(lease, lease.renewed, lease.ttl / 3)
-        if not self._loop:
-            keeping = self._cluster.spawn(self._twin.keep())
-            self._loop = self._cluster.spawn(self._run())
-            self._loop.add_done_callback(lambda _: self._end_all(keeping))
 
     def remove(self, lease: Renewal) -> None:
         self._leases.discard(lease)
 
-    def _end_all(self, keeping: asyncio.Task[None]) -> None:
-        keeping.cancel()
-        self._loop = None
-        for lease in list(self._leases):
-            lease.end(None)
+    def note_turn(self, at: float) -> None:
+        self._turned, self._asked = at, False
+        self._woken.set()
+
+    def _needs_turn(self, lease: Renewal) -> bool:
+        return self._turned < lease.renewed + TURN_AFTER * lease.ttl
 
     def _schedule(self, lease: Renewal, start: float, seconds: float) -> None:
         lease.ready = start + READY_AFTER * seconds
@@ -91,35 +123,42 @@ class Renewals:
             self._woken.set()
 
     async def _run(self) -> None:
-        while not self._cluster.closed:
-            self._wake_at = min((lease.due for lease in self._leases), default=math.inf)
-            own, twin = self._cluster.node, self._twin.connection
-            if self._wake_at > monotonic():
-                await wait(self._woken, self._wake_at - monotonic())
-            elif either := own or twin:
-                self._send_ready(own or either, twin or either)
+        while True:
+            # Further tries of one lease don't wait for the turn that another's first has asked for.
+            leases = [lease for lease in self._leases if not (self._asked and self._needs_turn(lease))]
+            self._wake_at = min((lease.due for lease in leases), default=math.inf)
+            first, second, now = self._first.connection, self._second.connection, monotonic()
+            if self._wake_at > now:
+                await wait(self._woken, self._wake_at - now)
+            elif any(lease.due <= now and self._needs_turn(lease) for lease in leases):
+                self._asked = True
+                self._ask_for_turn()
+            elif either := first or second:
+                self._send_ready(first or either, second or either)
                 await asyncio.sleep(0)
             else:
-                await pause()
+                await pause(0.01)
 
-    def _send_ready(self, own: Connection, twin: Connection) -> None:
+    def _send_ready(self, own: ThreadedConnection, twin: ThreadedConnection) -> None:
         now = monotonic()
-        batches: defaultdict[tuple[Connection, bool], list[Renewal]] = defaultdict(list)
+        batches: defaultdict[tuple[ThreadedConnection, bool], list[Renewal]] = defaultdict(list)
         for lease in self._leases:
-            if lease.ready > now:
+            if lease.ready > now or self._needs_turn(lease):
                 continue
             unanswered = lease.sent > lease.renewed
-            if unanswered and lease.way is self._twin.connection:
-                self._twin.doubt()
+            if unanswered and lease.way is self._second.connection:
+                self._second.doubt()
             lease.way = twin if unanswered and lease.way is not twin else own
             lease.sent = now
             self._schedule(lease, now, lease.ttl / 6)
             batches[lease.way, unanswered].append(lease)
         for (node, again), leases in batches.items():
             for first in range(0, len(leases), MAX_BATCH):
-                self._cluster.spawn(self._try(node, leases[first : first + MAX_BATCH], now, again))
+                task = asyncio.create_task(self._try(node, leases[first : first + MAX_BATCH], now, again))
+                self._tries.add(task)
+                task.add_done_callback(self._tries.remove)
 
-    async def _try(self, node: Connection, batch: list[Renewal], sent: float, again: bool) -> None:
+    async def _try(self, node: ThreadedConnection, batch: list[Renewal], sent: float, again: bool) -> None:
         waiting = dict(enumerate(batch))
         why = TidelineError("UNAVAILABLE", f"{node.addr} has ended the call")
         jitter = 0.5 + random.random()  # One for the batch, so that its leases stay together.
@@ -131,13 +170,15 @@ class Renewals:
                         if outcome.code:
                             self._fail(lease, sent, from_code(outcome.code, outcome.message), jitter)
                         else:
-                            self._succeed(lease, sent)
+                            self._succeed(lease, sent, node)
         except TidelineError as error:
             why = error
         for lease in waiting.values():
             self._fail(lease, sent, why, jitter)
 
-    def _succeed(self, lease: Renewal, sent: float) -> None:
+    def _succeed(self, lease: Renewal, sent: float, node: ThreadedConnection) -> None:
+        if node is self._second.connection and sent > lease.renewed:
+            self._first, self._second = self._second, self._first
         lease.renewed = max(lease.renewed, sent)
         lease.backoff = SHORTEST_PAUSE
         if sent == lease.sent or sent + lease.ttl / 3 > lease.due:  # A late answer brings no try forward.
@@ -145,14 +186,15 @@ class Renewals:
 
     def _fail(self, lease: Renewal, sent: float, why: TidelineError, jitter: float) -> None:
         if why.code in _ENDINGS:
-            lease.end(LeaseLostError(why.code, why.message))
+            self.remove(lease)
+            self._lose(lease, LeaseLostError(why.code, why.message))
         elif sent == lease.sent:  # An earlier try has had its successor.
             seconds = min(lease.backoff * jitter, lease.due - monotonic())
             self._schedule(lease, monotonic(), seconds)
             lease.backoff = min(2 * lease.backoff, LONGEST_PAUSE)
 
 
-async def _call(node: Connection, batch: list[Renewal], again: bool) -> AsyncGenerator[Outcomes]:
+async def _call(node: ThreadedConnection, batch: list[Renewal], again: bool) -> AsyncGenerator[Outcomes]:
     # Answers that each take over half the TTL could not keep a lease.
     seconds = min(max(lease.ttl for lease in batch) / 2, LONGEST_TRY)
     at_node = seconds if again else min(min(lease.ttl for lease in batch) / 10, LONGEST_TRY / 2)
@@ -160,6 +202,6 @@ async def _call(node: Connection, batch: list[Renewal], again: bool) -> AsyncGen
     if not again:
         yield await node.unary("RenewMany", request, seconds)
         return
-    async with contextlib.aclosing(node.answers("RenewPipeline", request, seconds)) as messages:
+    async with contextlib.aclosing(node.stream("RenewPipeline", request, seconds)) as messages:
         async for message in messages:
             yield message

@@ -10,9 +10,13 @@ def ms_since(moment: float) -> int:
     return int((monotonic() - moment) * 1000)
 
 
+def jittered(seconds: float) -> float:
+    """So long, give or take half, so that clients which failed together don't retry together."""
+    return seconds * (0.5 + random.random())
+
+
 async def pause(seconds: float = 0.05) -> None:
-    """Waits so long, give or take half, so that clients which failed together don't retry together."""
-    await asyncio.sleep(seconds * (0.5 + random.random()))
+    await asyncio.sleep(jittered(seconds))
 
 
 async def wait(event: asyncio.Event, seconds: float) -> None:
@@ -53,6 +57,25 @@ class Watchdog:
 
     def close(self) -> None:
         self._timer.cancel()
+
+
+class TimeSlice:
+    """Bounds how long a client's watches go on with events that have come already, in one turn of the loop.
+
+    Readers that never wait would otherwise keep the loop from all else until their buffers were empty.
+    """
+
+    SECONDS = 0.01
+
+    def __init__(self) -> None:
+        self.end = 0.0
+        self._is_new = False
+
+    async def await_next(self) -> None:
+        await asyncio.sleep(0)
+        if not self._is_new:
+            self.end, self._is_new = monotonic() + self.SECONDS, True
+            asyncio.get_running_loop().call_soon(setattr, self, "_is_new", False)
 
 
 class StartingLine:

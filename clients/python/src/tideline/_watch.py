@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from . import tideline_pb2 as api
 from ._cluster import Cluster, closed_error, halted_error
-from ._connection import Connection, SilenceError
-from ._errors import RefusedError, TidelineError, invalid, may_resume
+from ._connection import Connection
+from ._errors import RefusedError, SilenceError, TidelineError, invalid, may_resume
 from ._producer import Hold
 from ._staleness import Freshness, WatchedList
 from ._waiting import pause
@@ -18,6 +18,8 @@ from .tideline_pb2 import Event
 SHORTEST_SILENCE, LONGEST_SILENCE = 5, 40
 # The bound that as_of_ms gives loosens by 0.6 s in this long, so a watch that uses it then calls again.
 LONGEST_DATED_CALL = 600
+
+_SPECIAL = {Event.WAITING, Event.PAGE, Event.SNAPSHOT, Event.RESYNC}
 
 T = TypeVar("T")
 
@@ -78,7 +80,7 @@ async def _follow(
 ) -> AsyncGenerator[Event]:
     """Yields each event once and in order, through any number of calls. `on_call` gets the time of each."""
     request.pages = request.waiting = True
-    begun, silences = False, 0
+    begun, silences, time_slice = False, 0, cluster.time_slice
     while True:
         async with contextlib.AsyncExitStack() as stack:
             if not silences:  # So that no turn is spent on waiting for a node.
@@ -89,18 +91,23 @@ async def _follow(
                 node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
             else:
                 node = await cluster.current(math.inf if begun else cluster.deadline())
+            cluster.standby.start()
             called = time.monotonic()
             cluster.date(request, asked)
             if on_call:
                 on_call(called)
-            events = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
-            stack.push_async_callback(events.aclose)
+            parts = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
+            stack.push_async_callback(parts.aclose)
             try:
-                async for event in events:
+                async for events in parts:
                     started()
-                    request.after, begun, silences = event.cursor or request.after, True, 0
-                    yield event
-                    if on_call and event.type == Event.PROGRESS and time.monotonic() - called > LONGEST_DATED_CALL:
+                    request.after = next((event.cursor for event in reversed(events) if event.cursor), request.after)
+                    begun, silences = True, 0
+                    for event in events:
+                        if time.monotonic() > time_slice.end:
+                            await time_slice.await_next()
+                        yield event
+                    if on_call and events[-1].type == Event.PROGRESS and time.monotonic() - called > LONGEST_DATED_CALL:
                         break
             except TidelineError as error:
                 if error.code == "DATA_LOSS":
@@ -108,22 +115,27 @@ async def _follow(
                 if not may_resume(error, begun):
                     raise
                 silences = silences + 1 if isinstance(error, SilenceError) else 0
+                if not node.is_open:  # The next call is at another.
+                    continue
         await pause()
 
 
-async def _whole_events(node: Connection, request: api.WatchRequest, silence: float) -> AsyncGenerator[Event]:
-    """Yields one call's events, with the pages of each snapshot put together."""
+async def _whole_events(node: Connection, request: api.WatchRequest, silence: float) -> AsyncGenerator[list[Event]]:
+    """Yields one call's events, some at a time, with the pages of each snapshot put together."""
     pages = Event()
-    async with contextlib.aclosing(node.stream("Watch", request, silence)) as events:
-        async for event in events:
-            if event.type == Event.WAITING:  # It keeps its place in the node's line.
-                continue
-            if event.type in (Event.PAGE, Event.SNAPSHOT, Event.RESYNC):
-                pages.MergeFrom(event)
-                if event.type == Event.PAGE:
-                    continue
-                event, pages = pages, Event()
-            yield event
+    async with contextlib.aclosing(node.watch(request, silence)) as parts:
+        async for events in parts:
+            whole = []
+            for event in events:
+                if (kind := event.type) not in _SPECIAL:
+                    whole.append(event)
+                elif kind != Event.WAITING:  # That keeps its place in the node's line.
+                    pages.MergeFrom(event)
+                    if kind != Event.PAGE:
+                        whole.append(pages)
+                        pages = Event()
+            if whole:
+                yield whole
 
 
 async def watch_registrations(
