@@ -40,6 +40,10 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	service.Standbys = &l.standbys
 	service.DialNode = c.dialGRPC
 	service.NoteMessage = (&pipelineMeter{loop: l}).noteMessage
+	service.NewCounter = func() func(int) {
+		var caller poller.Outsider
+		return func(appends int) { l.poller.Count(&caller, appends) }
+	}
 	service.ClusterVersion = func() api.ClusterVersion { return api.ClusterVersion(l.clusterVersion.Load()) }
 	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})
 	if err != nil {

@@ -291,3 +291,54 @@ func expectTwin(t *testing.T, l language, dir, name string, others ...string) {
 	await(t, func() string { return fmt.Sprint("renewed for over a TTL: ", n.rescued.Load() > 3) }, "true")
 	awaitSure(1)
 }
+
+// A grudgingNode refuses three tries of every four.
+type grudgingNode struct {
+	uselessNode
+	tries atomic.Int64
+}
+
+func (n *grudgingNode) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	return serveRenewMany(ctx, r, n.Renew)
+}
+
+func (n *grudgingNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
+	return serveRenewals(call, "", n.Renew)
+}
+
+func (n *grudgingNode) Renew(context.Context, *api.LeaseRequest) (*api.RenewResponse, error) {
+	if n.tries.Add(1)%4 != 0 {
+		return nil, status.Error(codes.Unavailable, "not now")
+	}
+	return new(api.RenewResponse), nil
+}
+
+// sluggards take a second for each turn of their loops, for longer than their lease's TTL. They then hang.
+var sluggards = map[string]string{"node": `import { Tideline } from "@harborline/tideline";
+const lease = await new Tideline({ timeoutMs: 60_000 }).register("web", "a", { ttlMs: 10_000 });
+const block = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+for (let turn = 0; turn < 11; turn++) await new Promise((go) => setImmediate(go, block(1000)));
+console.log("after slow turns", lease.remainingMs ? "held" : "at risk");
+block(Infinity);`,
+	"python": `import asyncio, time, tideline
+async def main():
+    lease = await tideline.Tideline(timeout=60).register("web", "a", ttl=10)
+    for _ in range(11):
+        time.sleep(1)
+        await asyncio.sleep(0)
+    print("after slow turns", "held" if lease.remaining else "at risk", flush=True)
+    time.sleep(3600)
+asyncio.run(main())`,
+}
+
+// checkSlowLoop wants a renewal to need few turns of its program's loop, however many tries it takes, but some.
+func checkSlowLoop(t *testing.T, l language, dir string) {
+	n := new(grudgingNode)
+	holder := start(t, "env", against(t, n, l, dir, "sluggard", sluggards)...)
+	expect(t, await(t, holder.output, "after slow turns"), "after slow turns held")
+	await(t, func() string {
+		before := n.tries.Load()
+		time.Sleep(4 * time.Second) // That is over a third of the TTL.
+		return fmt.Sprint("renewals have stopped: ", n.tries.Load() == before)
+	}, "true")
+}

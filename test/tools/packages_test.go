@@ -132,7 +132,8 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/unanswered renewals", func(t *testing.T) { checkUnansweredRenewals(t, l, dirs[l.name]) })
 			for name, test := range map[string]func(*testing.T, language, string){
 				"slow renewals": checkSlowRenewals, "renewals beside a dead shard": checkRenewalsBesideADeadShard, "twin": checkTwin,
-				"twin beside a dead address": checkTwinBesideADeadAddress,
+				"twin beside a dead address": checkTwinBesideADeadAddress, "slow loop": checkSlowLoop,
+				"standby": checkStandby, "balancer that is not passed": checkBalancerIsNotPassed,
 			} {
 				t.Run(l.name+"/"+name, func(t *testing.T) {
 					t.Parallel()
@@ -146,6 +147,7 @@ func TestPackages(t *testing.T) {
 		}
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
+		t.Run("node/append beside a watch on a slow uplink", func(t *testing.T) { checkAppendBesideAWatch(t, dirs["node"]) })
 		t.Run("workers from git", func(t *testing.T) {
 			checkWorkers(t, install(t, repo, func(l language) string { return l.fromGit }))
 		})
@@ -235,13 +237,15 @@ func checkGoModule(t *testing.T, repo string) {
 	await(t, func() string { return attempt(t, filepath.Join(dir, "tideline"), "read", "runs/17", "--addr", c.addr) }, "started", "done")
 }
 
-// BenchmarkPackages prints the rate of small appends from one process in each language, three times in turn.
+// BenchmarkPackages prints the rate of small appends and of deliveries in one process in each language, three times in turn.
 func BenchmarkPackages(b *testing.B) {
 	dirs := install(b, snapshot(b), builtPackage)
 	c := clustertest.Start(b, localcluster.Config{Shards: 256})
 	for range 3 {
 		for _, l := range languages {
-			fmt.Print(run(b, "env", script(dirs[l.name], l.exec("bench"), addrVariable(c.Addrs()...))...))
+			for _, name := range []string{"bench", "deliveries"} {
+				fmt.Print(run(b, "env", script(dirs[l.name], l.exec(name), addrVariable(c.Addrs()...))...))
+			}
 		}
 	}
 }

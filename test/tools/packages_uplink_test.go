@@ -67,3 +67,51 @@ process.exit();`
 	lines := `echo "$PROGRAM" >uplink.js; exec node uplink.js`
 	expect(t, run(t, "env", script(dir, lines, "PROGRAM="+program, addrVariable(listener.Addr().String()))...), "acknowledged")
 }
+
+// slowUplinkTo returns the address of a proxy that passes 500 kB a second towards a node.
+func slowUplinkTo(t *testing.T, addr string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	pass := func(caller net.Conn) {
+		defer caller.Close()
+		node, err := net.Dial("tcp", addr)
+		if err != nil {
+			return
+		}
+		defer node.Close()
+		go io.Copy(caller, node)
+		for buffer := make([]byte, 5000); err == nil; {
+			var n int
+			n, err = caller.Read(buffer)
+			time.Sleep(time.Duration(n) * 2 * time.Microsecond)
+			node.Write(buffer[:n])
+		}
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			go pass(caller)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// checkAppendBesideAWatch is for Node.js, whose grants of HTTP/2's window wait behind a large append on a slow uplink.
+func checkAppendBesideAWatch(t *testing.T, dir string) {
+	c := startCluster(t)
+	const program = `import { Tideline } from "@harborline/tideline";
+const { Producer } = await import(new URL("producer.js", import.meta.resolve("@harborline/tideline")));
+const [client, feeder] = [new Tideline({ addrs: process.env.SLOW, timeoutMs: 60_000 }), new Tideline()];
+setInterval(() => feeder.append("feed", Buffer.alloc(10_000)), 50);
+const events = client.watch({ stream: "feed" });
+await events.next();
+void (async () => { for await (const event of events) void event; })();
+const { detach } = Producer.prototype;
+let moves = 0;
+Producer.prototype.detach = function (why) { if (why.message.includes(process.env.SLOW) && ++moves === 2) process.exit(1); detach.call(this, why); };
+await client.append("large", [Buffer.alloc(1e6), Buffer.alloc(1e6)]);
+console.log("stored");
+process.exit();`
+	lines := `echo "$PROGRAM" >beside.js; exec node beside.js`
+	expect(t, run(t, "env", script(dir, lines, "PROGRAM="+program, "SLOW="+slowUplinkTo(t, c.addr), addrVariable(c.Addrs()...))...), "stored")
+}

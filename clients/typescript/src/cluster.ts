@@ -9,7 +9,7 @@ import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownO
 import type { Outcomes } from "./generated/tideline.js";
 import { type Address, Names } from "./names.js";
 import { Producer } from "./producer.js";
-import { Renewals } from "./renewals.js";
+import { type Principal, Renewals } from "./renewals.js";
 import { Standby } from "./standby.js";
 import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, StartingLine, TimeSlice, Watchdog } from "./waiting.js";
 
@@ -45,7 +45,7 @@ interface Policy extends CallOptions {
 export class Cluster {
   readonly producer: Producer;
   readonly names: Names;
-  readonly renewals = new Renewals(this);
+  readonly renewals: Renewals;
   readonly standby = new Standby(this);
   /** Each is given the name of a node that the other nodes have found silent. */
   readonly onSilence = new Set<(node: string) => void>();
@@ -70,9 +70,13 @@ export class Cluster {
   /** That of the last node to tell the time. */
   #clock?: NodeClock;
 
-  constructor(readonly config: Config) {
+  constructor(
+    readonly config: Config,
+    principal?: Principal,
+  ) {
     setMaxListeners(0, this.closed, this.closing);
     this.producer = new Producer(config);
+    this.renewals = new Renewals(this, principal);
     this.names = new Names(config.addrs);
     void this.#roam();
   }
@@ -111,9 +115,12 @@ export class Cluster {
 
   async #roam(): Promise<void> {
     let sweeps = 0;
+    let sweptAt = now();
     const sweeper = setInterval(() => {
+      this.renewals.noteTurn(now() - sweptAt);
+      sweptAt = now();
       this.producer.expire(now(), () => this.#timedOut());
-      if (this.calls >= BUSY_CALLS && this.node) this.standby.start();
+      if ((this.calls >= BUSY_CALLS || this.renewals.hasLeases) && this.node) this.standby.start();
       if (sweeps++ % (1000 / SWEEP_EVERY) === 0) this.calls = 0;
     }, SWEEP_EVERY);
     await this.#awaitAddresses();

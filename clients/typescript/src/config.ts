@@ -22,8 +22,16 @@ export interface ClientOptions {
   maxPendingBytes?: number;
 }
 
+/** The certificates to trust, or the file that has them. With neither, they are those of Node.js. */
+export interface Trust {
+  ca?: string;
+  file?: string;
+}
+
 export interface Config {
   addrs: string[];
+  /** It is unset without TLS. */
+  trust?: Trust;
   /** Called for each new connection. */
   tls?: () => SecureContext;
   /** Sent with every call. It gains the names of the cluster and of its latest history once those are known. */
@@ -44,7 +52,7 @@ function parseAddr(text: string): string {
   return match[1];
 }
 
-function trust(ca?: string | Buffer): SecureContext {
+function contextOf(ca?: string | Buffer): SecureContext {
   if (ca?.includes("-----BEGIN CERTIFICATE-----") === false) {
     throw invalid("the CA has no certificate: give the contents of a PEM file");
   }
@@ -53,10 +61,10 @@ function trust(ca?: string | Buffer): SecureContext {
 
 /** Follows a file when that is replaced, so that a new authority needs no restart. */
 function trustFile(path: string): () => SecureContext {
-  let last = trust(readFileSync(path));
+  let last = contextOf(readFileSync(path));
   return () => {
     try {
-      last = trust(readFileSync(path));
+      last = contextOf(readFileSync(path));
     } catch {
       // While the file is being replaced, the last good one stands.
     }
@@ -64,8 +72,9 @@ function trustFile(path: string): () => SecureContext {
   };
 }
 
-function trustOnly(ca?: string | Buffer): () => SecureContext {
-  const context = trust(ca);
+export function follow({ ca, file }: Trust): () => SecureContext {
+  if (file) return trustFile(file);
+  const context = contextOf(ca);
   return () => context;
 }
 
@@ -91,9 +100,11 @@ export function configure(options: ClientOptions): Config {
   }
   const metadata = new Metadata();
   if (token) metadata.set("authorization", `Bearer ${token}`);
+  const trust = caFile || secure ? { ca: ca?.toString(), file: caFile } : undefined;
   return {
     addrs: [...new Set(given.map(parseAddr))],
-    tls: caFile ? trustFile(caFile) : secure ? trustOnly(ca) : undefined,
+    trust,
+    tls: trust && follow(trust),
     metadata,
     timeoutMs,
     maxPendingBytes,

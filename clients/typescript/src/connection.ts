@@ -74,6 +74,11 @@ export function historyIn(metadata: Metadata): string {
   return metadata.get(HISTORY_HEADER).at(0)?.toString() ?? "";
 }
 
+/** Has later calls name the latest history that any answer has. */
+export function noteHistory(metadata: Metadata, name: string): void {
+  if (name > historyIn(metadata)) metadata.set(HISTORY_HEADER, name);
+}
+
 const asItIs = (body: Buffer) => body;
 
 /** Node.js spins for good if a call is cancelled while it is still reading a packet that resets that call. */
@@ -214,11 +219,7 @@ export class Connection {
     return call;
   }
 
-  /** Has later calls name the latest history that any answer has. */
-  readonly #noteHistory = (header: Metadata): void => {
-    const name = historyIn(header);
-    if (name > historyIn(this.config.metadata)) this.config.metadata.set(HISTORY_HEADER, name);
-  };
+  readonly #noteHistory = (header: Metadata): void => noteHistory(this.config.metadata, historyIn(header));
 
   #forget(call: { cancel(): void }): void {
     this.#calls.delete(call);

@@ -128,7 +128,7 @@ export class Lease implements AsyncDisposable {
       try {
         const { revision } = await this.#cluster.call("update", { registration }, { deadline, inDoubt: "repeat" });
         this.#registration = this.#asked = { ...registration, revision };
-        this.#renewal.request.revision = revision; // The lease then ends if a recovery undoes the update.
+        this.#cluster.renewals.revise(this.#renewal, revision);
         return;
       } catch (error) {
         // A conflict after a try whose answer was lost leaves the outcome unknown: an equal state may be another's.

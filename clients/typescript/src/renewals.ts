@@ -1,7 +1,8 @@
 import type { Cluster } from "./cluster.js";
-import { type Connection, prepare } from "./connection.js";
+import { type Connection, historyIn, prepare } from "./connection.js";
 import { fromCode, hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { LeaseRequest, Outcomes } from "./generated/tideline.js";
+import { Keeper } from "./keeper.js";
 import { Condition, now, pause, RETRY_PAUSE } from "./waiting.js";
 
 /** A node's limits on a batch, and on its time. */
@@ -31,6 +32,12 @@ export class Renewal {
   ) {}
 }
 
+/** Set for the client of the thread that renews another's leases. */
+export interface Principal {
+  mayRenew(lease: Renewal): boolean;
+  hasRenewed(lease: Renewal): void;
+}
+
 /**
  * Renews all of a client's leases, in batches.
  *
@@ -49,24 +56,47 @@ export class Renewals {
   /** The loop begins with the first lease. */
   #running = false;
 
-  constructor(cluster: Cluster) {
+  readonly #keeper?: Keeper;
+
+  constructor(
+    cluster: Cluster,
+    private readonly principal?: Principal,
+  ) {
     this.#cluster = cluster;
+    this.#keeper = principal ? undefined : new Keeper(cluster.config);
+  }
+
+  get hasLeases(): boolean {
+    return this.#leases.size > 0;
+  }
+
+  /** Follows a timer of the event loop, which has come so long after the last. */
+  noteTurn(ms: number): void {
+    this.#keeper?.noteTurn(ms, historyIn(this.#cluster.config.metadata));
+  }
+
+  /** Has a lease's renewals name a new revision. It then ends if a recovery undoes that. */
+  revise(lease: Renewal, revision: bigint): void {
+    lease.request.revision = revision;
+    if (this.#leases.has(lease)) this.#keeper?.note(lease);
   }
 
   add(lease: Renewal): void {
     const { closed } = this.#cluster;
     if (closed.aborted) return lease.end(closed.reason);
     this.#leases.add(lease);
+    this.#keeper?.note(lease);
     this.#schedule(lease, lease.renewed, lease.ttlMs / 3);
     if (this.#running) return;
     this.#running = true;
     closed.addEventListener("abort", () => this.#leases.forEach((each) => each.end(closed.reason)));
-    this.#cluster.standby.start();
+    closed.addEventListener("abort", () => this.#keeper?.close());
     this.#run().catch(() => undefined); // It throws once the client is closed.
   }
 
   remove(lease: Renewal): void {
     this.#leases.delete(lease);
+    this.#keeper?.remove(lease);
   }
 
   #schedule(lease: Renewal, start: number, ms: number): void {
@@ -97,6 +127,10 @@ export class Renewals {
     const toTwin: Renewal[] = [];
     for (const lease of this.#leases) {
       if (lease.ready > sent) continue;
+      if (this.principal?.mayRenew(lease) === false) {
+        this.#schedule(lease, sent, RETRY_PAUSE);
+        continue;
+      }
       const unanswered = lease.sent > lease.renewed;
       if (unanswered && lease.way === this.#cluster.standby.connection) this.#cluster.standby.doubt();
       lease.way = unanswered && lease.way !== twin ? twin : own;
@@ -143,6 +177,7 @@ export class Renewals {
   #succeed(lease: Renewal, sent: number): void {
     lease.renewed = Math.max(lease.renewed, sent);
     lease.backoff = RETRY_PAUSE;
+    this.principal?.hasRenewed(lease);
     // A late answer brings no try forward.
     if (sent === lease.sent || sent + lease.ttlMs / 3 > lease.due) this.#schedule(lease, sent, lease.ttlMs / 3);
   }

@@ -61,6 +61,7 @@ var (
 func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
 	caller := g.callers.join()
 	defer caller.leave()
+	count := g.NewCounter()
 	send := quietly(stream.Context(), stream.Send)
 	sendWithCount := func(m *api.Outcomes) error {
 		m.Callers = caller.turnToLook(time.Now())
@@ -83,6 +84,7 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 		}
 		p.appends = true
 		p.noteMessage()
+		count(len(r.Appends))
 		return p.startAppends(r)
 	})
 }
