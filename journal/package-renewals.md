@@ -39,4 +39,4 @@ Three real nodes and one process in each language shared four cores. Each row is
 | 20,000 leases of 10 s, and their own process pauses for 5 s | not run | 1.9 s left in both. In an earlier run of 8ee755d5 beside other work, 300 and 204 were at risk for a moment, and none ended. |
 | Each request takes 0.9 s to arrive, with a TTL of 3 s | Python's lease was at risk after 2.9 s. | It held. |
 
-A Python loop that takes a second for each turn [can still lose](bugs/slow-python-loop-loses-a-lease.md) a lease of 10 s in a rolling restart: it did in two runs of five, and the old package in its one. Every step of a call or a dial takes a turn.
+A Python loop that took a second for each turn could still lose a lease of 10 s in a rolling restart: it did in two runs of five, and the old package in its one. Every step of a call or a dial takes a turn. [Renewals have since moved to a thread](bugs/slow-python-loop-loses-a-lease.md), and the twin has become [a standby](grpc-standby.md).

@@ -1,13 +1,16 @@
-# A large TypeScript append on a slow link starts over, if the client also has a busy watch
+# A large TypeScript append on a slow link started over, if the client also had a busy watch
 
-**Open.** Rank 322: On a slow uplink, a TypeScript client that has a busy watch starts a large append over again and again, and it may time out as unknown. Give the watch a client of its own.
+**Fixed.** The client's connection has a window that never runs out, and each watch has [credit of its own](../grpc-batches.md).
 
-**How it shows.** An independent test of the packages appended 4 MB at 4 Mbit/s, beside a watch of 100 kB a second. Three runs took 20 to 28 s and three timed out, against 9 s without the watch. [This script](../../test/open/testdata/clients/typescript-append-beside-a-watch-on-a-slow-link.py) shows it. It is what [an earlier fix](typescript-large-append-on-a-slow-link.md) left.
+**How it showed.** An independent test of the packages appended 4 MB at 4 Mbit/s, beside a watch of 100 kB a second. Three runs took 20 to 28 s and three timed out, against 9 s without the watch. It is what [an earlier fix](typescript-large-append-on-a-slow-link.md) left.
 
-**Cause.** The connection may receive only 64 KiB ahead, and the client's grant of more waits in its socket behind the append. The watch uses up the window, so the node can't send its pulse, and the client leaves it as silent.
+**Cause.** The connection could receive only 64 KiB ahead, and the client's grant of more waited in its socket behind the append. The watch used up the window, so the node couldn't send its pulse, and the client left it as silent.
 
-**What was tried.** With a window of 4 MiB the test's append took 9 s. But large answers could then wait ahead of the pulse on a slow downlink, which would move the fault there. A connection for the pipeline alone was not tried: its pulse would no longer show that the connection of the other calls is alive.
+**The fix.** A wide window had been tried, and had two faults, which are now gone:
 
-Two more ways were read, and not built. Only the connection's window needs to grow, but grpc-js 1.14 sets it and each call's with one option, and a window of megabytes for every unread watch is too much memory. Any bytes from the node could count as its pulse, but the node's window for the connection is 4 MiB, so it may send none for a megabyte of the upload.
+- grpc-js sets the connection's window and each call's with one option, so every unread watch could hold megabytes. Watches now share one call that is always read. Members, and watches at a node of 0.4.0, have connections with the narrow window.
+- Large answers could wait ahead of the pulse on a slow downlink. Now 1,000 bytes from the node in 100 ms count as its pulse.
 
-**Test.** `make test-open BUGS=typescript-append-beside-a-watch-on-a-slow-link` expects the script to fail.
+A watch still pauses while its own credit waits behind the upload.
+
+**Test.** `TestPackages`, "append beside a watch on a slow uplink". The tester's script took any second connection for a move, which a standby no longer is, so the test counts the moves themselves.

@@ -50,6 +50,8 @@ type member struct {
 	batches map[uint64]*client.Batch
 	excess  int
 	silence *time.Timer
+	// mayWork is set once the caller may have begun some batch: it has acknowledged, or has come from another call.
+	mayWork bool
 }
 
 // Consume implements api.TidelineServer.
@@ -119,7 +121,7 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 	})
 	slots := int(cmp.Or(r.MaxBatches, defaultBatches))
 	m := &member{
-		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), term: r.Resume.GetTerm(), end: end,
+		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), term: r.Resume.GetTerm(), end: end, mayWork: r.Resume != nil,
 		room: make(chan struct{}, slots), batches: map[uint64]*client.Batch{},
 	}
 	options := client.ConsumeOptions{
@@ -235,7 +237,21 @@ func (m *member) finish(why error) error {
 		return nil
 	}
 	m.Abandon()
+	if errors.Is(why, context.Canceled) && m.closeIfIdle() {
+		// Its caller may never have learnt its name, and so can't leave. Its streams would wait for a whole TTL.
+		go m.dismiss()
+	}
 	return why
+}
+
+// closeIfIdle is close, unless the caller may be at work. It reports whether it has closed.
+func (m *member) closeIfIdle() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.mayWork {
+		m.batches = nil
+	}
+	return !m.mayWork
 }
 
 // Acknowledge implements api.TidelineServer.
@@ -274,6 +290,7 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		return false
 	}
 	m.silence.Reset(host.Padded(m.ttl))
+	m.mayWork = true
 	if r.Drain {
 		m.Drain()
 	}
