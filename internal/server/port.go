@@ -40,9 +40,9 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	service.Standbys = &l.standbys
 	service.DialNode = c.dialGRPC
 	service.NoteMessage = (&pipelineMeter{loop: l}).noteMessage
-	service.NewCounter = func() func(int) {
+	service.NewCounter = func() func(int, uint32) {
 		var caller poller.Outsider
-		return func(appends int) { l.poller.Count(&caller, appends) }
+		return func(appends int, shard uint32) { l.poller.Count(&caller, appends, shard) }
 	}
 	service.ClusterVersion = func() api.ClusterVersion { return api.ClusterVersion(l.clusterVersion.Load()) }
 	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})

@@ -38,7 +38,7 @@ type Gateway struct {
 	// NoteMessage counts a message of appends, and returns the node's spacing. It may be replaced before the first call.
 	NoteMessage func() time.Duration
 	// NewCounter returns what counts the appends in each of one pipeline's messages. It may be replaced before the first call.
-	NewCounter func() func(appends int)
+	NewCounter func() func(appends int, firstShard uint32)
 	// Standbys may be replaced before the first call.
 	Standbys *Standbys
 
@@ -62,7 +62,7 @@ func New(addr string, dial func(*guard.Pass) clientcore.LocalConn, reach func() 
 	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}, Standbys: new(Standbys)}
 	g.ClusterVersion = func() api.ClusterVersion { return 0 }
 	g.NoteMessage = func() time.Duration { return 0 }
-	g.NewCounter = func() func(int) { return func(int) {} }
+	g.NewCounter = func() func(int, uint32) { return func(int, uint32) {} }
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	g.thaw.ranAt = time.Now()

@@ -84,7 +84,9 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 		}
 		p.appends = true
 		p.noteMessage()
-		count(len(r.Appends))
+		if len(r.Appends) > 0 {
+			count(len(r.Appends), p.cluster.ShardOf(r.Appends[0].GetStream()))
+		}
 		return p.startAppends(r)
 	})
 }

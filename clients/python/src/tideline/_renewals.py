@@ -12,11 +12,12 @@ from ._errors import LeaseLostError, TidelineError, from_code
 from ._names import Address
 from ._threaded import ThreadedConnection
 from ._twin import Twin
-from ._waiting import pause, wait
+from ._waiting import wait
 from .tideline_pb2 import LeaseRequest, Outcomes, RenewManyRequest
 
 if TYPE_CHECKING:
     from ._cluster import Cluster
+    from ._keeper import Keeper
 
 # A node's limits on a batch, and on its time.
 MAX_BATCH, LONGEST_TRY = 1000, 30
@@ -41,7 +42,7 @@ class Renewal:
     renewed: float
     # Ends the lease, with the cluster's reason if there is one. It is for the program's loop to call.
     end: Callable[[LeaseLostError | None], None]
-    # When the last try was sent, and on which connection.
+    # When the last try was sent, and on which connection. None stands for the program's own.
     sent: float = -math.inf
     way: ThreadedConnection | None = None
     # The next try may be sent from the first of these times, and must be at the second.
@@ -54,20 +55,18 @@ class Renewals:
     """Renews all of a client's leases, in batches. All but its constructor runs on the thread of its `loop`.
 
     A lease is renewed at one of two nodes after a third of its TTL. If that fails, or has no answer for a sixth,
-    further tries go to the other and the first in turn. Each try runs on for half the TTL, and any answer
+    further tries go to the other, to the program's own connection, and to the first in turn. Behind a balancer, the
+    program's may be the only one that has not reached a frozen node. Each try runs on for half the TTL, and any answer
     counts. So however long an outage lasts, a lease has about four tries under way at most, and no task of its own.
 
     First tries go by RenewMany, which has only one answer. That waits for the slowest shard, so the
     node gets only a tenth of the TTL. Further tries go by RenewPipeline, which answers each by itself.
     """
 
-    def __init__(
-        self, cluster: "Cluster", ask_for_turn: Callable[[], None], lose: Callable[[Renewal, LeaseLostError], None]
-    ) -> None:
+    def __init__(self, cluster: "Cluster", keeper: "Keeper") -> None:
         self.loop = asyncio.SelectorEventLoop()
         self._config = cluster.config
-        self._ask_for_turn = ask_for_turn
-        self._lose = lose
+        self._keeper = keeper
         # The first begins at the client's own node. They change places when only the second has answered.
         one: Twin[ThreadedConnection] = Twin(cluster, self._dial, lambda: other.connection, first_step=0)
         other: Twin[ThreadedConnection] = Twin(cluster, self._dial, lambda: one.connection)
@@ -127,28 +126,27 @@ class Renewals:
             # Further tries of one lease don't wait for the turn that another's first has asked for.
             leases = [lease for lease in self._leases if not (self._asked and self._needs_turn(lease))]
             self._wake_at = min((lease.due for lease in leases), default=math.inf)
-            first, second, now = self._first.connection, self._second.connection, monotonic()
+            now = monotonic()
             if self._wake_at > now:
                 await wait(self._woken, self._wake_at - now)
             elif any(lease.due <= now and self._needs_turn(lease) for lease in leases):
                 self._asked = True
-                self._ask_for_turn()
-            elif either := first or second:
-                self._send_ready(first or either, second or either)
-                await asyncio.sleep(0)
+                self._keeper.ask_for_turn()
             else:
-                await pause(0.01)
+                self._send_ready()
+                await asyncio.sleep(0)
 
-    def _send_ready(self, own: ThreadedConnection, twin: ThreadedConnection) -> None:
+    def _send_ready(self) -> None:
+        ways = [*filter(None, (self._first.connection, self._second.connection)), None]
         now = monotonic()
-        batches: defaultdict[tuple[ThreadedConnection, bool], list[Renewal]] = defaultdict(list)
+        batches: defaultdict[tuple[ThreadedConnection | None, bool], list[Renewal]] = defaultdict(list)
         for lease in self._leases:
             if lease.ready > now or self._needs_turn(lease):
                 continue
             unanswered = lease.sent > lease.renewed
-            if unanswered and lease.way is self._second.connection:
+            if unanswered and lease.way and lease.way is self._second.connection:
                 self._second.doubt()
-            lease.way = twin if unanswered and lease.way is not twin else own
+            lease.way = ways[(ways.index(lease.way) + 1) % len(ways) if unanswered and lease.way in ways else 0]
             lease.sent = now
             self._schedule(lease, now, lease.ttl / 6)
             batches[lease.way, unanswered].append(lease)
@@ -158,12 +156,12 @@ class Renewals:
                 self._tries.add(task)
                 task.add_done_callback(self._tries.remove)
 
-    async def _try(self, node: ThreadedConnection, batch: list[Renewal], sent: float, again: bool) -> None:
+    async def _try(self, node: ThreadedConnection | None, batch: list[Renewal], sent: float, again: bool) -> None:
         waiting = dict(enumerate(batch))
-        why = TidelineError("UNAVAILABLE", f"{node.addr} has ended the call")
+        why = TidelineError("UNAVAILABLE", "the node has ended the call")
         jitter = 0.5 + random.random()  # One for the batch, so that its leases stay together.
         try:
-            async with contextlib.aclosing(_call(node, batch, again)) as messages:
+            async with contextlib.aclosing(self._call(node, batch, again)) as messages:
                 async for message in messages:
                     for outcome in message.outcomes:
                         lease = waiting.pop(outcome.index)
@@ -176,8 +174,8 @@ class Renewals:
         for lease in waiting.values():
             self._fail(lease, sent, why, jitter)
 
-    def _succeed(self, lease: Renewal, sent: float, node: ThreadedConnection) -> None:
-        if node is self._second.connection and sent > lease.renewed:
+    def _succeed(self, lease: Renewal, sent: float, node: ThreadedConnection | None) -> None:
+        if node and node is self._second.connection and sent > lease.renewed:
             self._first, self._second = self._second, self._first
         lease.renewed = max(lease.renewed, sent)
         lease.backoff = SHORTEST_PAUSE
@@ -187,21 +185,24 @@ class Renewals:
     def _fail(self, lease: Renewal, sent: float, why: TidelineError, jitter: float) -> None:
         if why.code in _ENDINGS:
             self.remove(lease)
-            self._lose(lease, LeaseLostError(why.code, why.message))
+            self._keeper.lose(lease, LeaseLostError(why.code, why.message))
         elif sent == lease.sent:  # An earlier try has had its successor.
             seconds = min(lease.backoff * jitter, lease.due - monotonic())
             self._schedule(lease, monotonic(), seconds)
             lease.backoff = min(2 * lease.backoff, LONGEST_PAUSE)
 
-
-async def _call(node: ThreadedConnection, batch: list[Renewal], again: bool) -> AsyncGenerator[Outcomes]:
-    # Answers that each take over half the TTL could not keep a lease.
-    seconds = min(max(lease.ttl for lease in batch) / 2, LONGEST_TRY)
-    at_node = seconds if again else min(min(lease.ttl for lease in batch) / 10, LONGEST_TRY / 2)
-    request = RenewManyRequest(leases=[lease.request for lease in batch], timeout_ms=int(at_node * 1000))
-    if not again:
-        yield await node.unary("RenewMany", request, seconds)
-        return
-    async with contextlib.aclosing(node.stream("RenewPipeline", request, seconds)) as messages:
-        async for message in messages:
-            yield message
+    async def _call(
+        self, node: ThreadedConnection | None, batch: list[Renewal], again: bool
+    ) -> AsyncGenerator[Outcomes]:
+        # Answers that each take over half the TTL could not keep a lease.
+        seconds = min(max(lease.ttl for lease in batch) / 2, LONGEST_TRY)
+        at_node = seconds if again and node else min(min(lease.ttl for lease in batch) / 10, LONGEST_TRY / 2)
+        request = RenewManyRequest(leases=[lease.request for lease in batch], timeout_ms=int(at_node * 1000))
+        if not node:
+            yield await self._keeper.renew_on_own_loop(request, seconds)
+        elif not again:
+            yield await node.unary("RenewMany", request, seconds)
+        else:
+            async with contextlib.aclosing(node.stream("RenewPipeline", request, seconds)) as messages:
+                async for message in messages:
+                    yield message
