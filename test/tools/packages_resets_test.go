@@ -74,7 +74,8 @@ func checkResets(t *testing.T, dir string) {
 	const program = `import { Tideline } from "@harborline/tideline";
 const client = new Tideline();
 setInterval(() => client.append("s", "x").catch(() => {}), 1);
-for (let i = 0; i < 6; i++) (async () => { for await (const _ of client.watch({ stream: "w" })); })();`
+(async () => { for await (const _ of client.watch({ stream: "w" })); })();
+for (let i = 0; i < 5; i++) (async () => { for (;;) await client.discover("web").catch(() => {}); })();`
 	start(t, "env", script(dir, `echo "$PROGRAM" >resets.js; ulimit -d 2000000 -c 0; exec node resets.js`, "PROGRAM="+program, addrVariable(listener.Addr().String()))...)
 	await(t, func() string { return strconv.FormatBool(rounds.Load() >= 20) }, "true")
 }
