@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/timing"
-	"github.com/harborline/tideline/internal/server/poller"
 )
 
 // A pipelineMeter tells the node of the packets that reach it through the gateway, whose callers all share a few sessions.
@@ -25,7 +24,7 @@ func (m *pipelineMeter) noteMessage() (spacing time.Duration) {
 	if time.Duration(at-last) > timing.PacketMemory {
 		m.spacing.Store(0) // It is out of date.
 	}
-	return max(poller.Space, time.Duration(m.spacing.Load()))
+	return time.Duration(m.spacing.Load())
 }
 
 func (m *pipelineMeter) report() {
