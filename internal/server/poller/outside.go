@@ -13,6 +13,9 @@ type Outsider struct{ countedIn [outsiderWays]uint64 }
 
 // Count adds one of its messages to the load by which rounds are paced. The first request is for the given shard.
 func (p *Poller) Count(o *Outsider, requests int, shard uint32) {
+	if Uncounted {
+		return
+	}
 	l := load{frames: int64(requests)}
 	l.countClient(&o.countedIn[shard%outsiderWays], p.pace.window.Load())
 	p.pace.add(l)

@@ -8,3 +8,4 @@ import (
 
 var BeatTimes = func() time.Duration { n, _ := strconv.Atoi(os.Getenv("BEAT")); return time.Duration(n) }()
 var Space = func() time.Duration { n, _ := strconv.Atoi(os.Getenv("SPACE")); return time.Duration(n) * time.Millisecond }()
+var Uncounted = os.Getenv("UNCOUNTED") != ""
