@@ -1910,7 +1910,7 @@ func (x *DeleteStreamRequest) GetForce() bool {
 
 type WatchManyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 1000. One for a watch that has ended is ignored.
+	// Up to 100. One for a watch that has ended is ignored.
 	Changes       []*WatchManyRequest_Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -40,7 +40,7 @@ func forEachWrite[C any](t *testing.T, cases map[string]C, run func(*testing.T, 
 	own := all.ownClient()
 	for _, row := range calls.All {
 		name := path.Base(row.Method)
-		if strings.HasPrefix(row.Route, "GET") || row.Method == api.Tideline_Backup_FullMethodName {
+		if strings.HasPrefix(row.Route, "GET") || name == "Backup" || name == "WatchPipeline" || name == "Standby" {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -57,7 +57,7 @@ func (w *watchTally) readUntil(done func() bool) {
 
 func TestTheWatchesOfAPipelineShareMessagesButNeitherCreditNorEnds(t *testing.T) {
 	t.Parallel()
-	const events, size, little = 1000, 1000, 10_000
+	const events, size, little = 1000, 3000, 10_000 // Enough for a watch to widen its buffer halfway.
 	c := startCluster(t, localcluster.Config{})
 	service := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
 	request := &api.AppendRequest{Stream: "s"}

@@ -22,6 +22,11 @@ func worstRequests() map[string]proto.Message {
 	everyService := &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{Prefix: "app/"}}
 	fence := &api.FenceRequest{Guards: &api.FenceRequest_Stream{Stream: "app/fenced"}, Fence: &api.FencingToken{Lock: "app/lock", Token: 1}, Force: true}
 	parked := &api.ParkedRequest{Group: "app/idle", Force: true}
+	everyStream := &api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: "app/"}, Since: "oldest"}
+	watches := new(api.WatchManyRequest)
+	for id := range uint64(100) {
+		watches.Changes = append(watches.Changes, &api.WatchManyRequest_Change{Id: id, Start: everyStream, Credit: 1 << 30})
+	}
 	return map[string]proto.Message{
 		"Append":         large,
 		"AppendPipeline": &api.AppendManyRequest{Appends: slices.Repeat([]*api.AppendRequest{{Stream: "app/ "}}, api.MaxManyRequests)},
@@ -30,7 +35,9 @@ func worstRequests() map[string]proto.Message {
 		"ListStreams":    &api.ListStreamsRequest{Prefix: "app/", Limit: api.MaxListedStreams},
 		"TrimStream":     &api.TrimStreamRequest{Stream: "app/refused", Before: long},
 		"DeleteStream":   &api.DeleteStreamRequest{Stream: "app/deleted", Force: true},
-		"Watch":          &api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: "app/"}, Since: "oldest"},
+		"Watch":          everyStream,
+		"WatchPipeline":  watches,
+		"Standby":        &api.StandbyRequest{Node: long},
 		"Register":       &api.RegisterRequest{Registration: registration, IfAbsent: true},
 		"Renew":          lease,
 		"RenewMany":      &api.RenewManyRequest{Leases: slices.Repeat([]*api.LeaseRequest{lease}, api.MaxManyRequests)},

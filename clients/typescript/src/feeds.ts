@@ -15,7 +15,7 @@ import { now, onAbort } from "./waiting.js";
 /** How far a watch may be sent ahead of its reader. That doubles whenever it has read so much within a second. */
 const FIRST_WINDOW = 64 << 10;
 const LARGEST_WINDOW = 4 << 20;
-/** A node's limit on a message, with room for the longest cursors. */
+/** A node's limit on a message. */
 const MESSAGE_CHANGES = 100;
 
 /** What has come for one watch, and has yet to be read. */

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"strings"
 	"time"
@@ -20,7 +21,11 @@ const maxReadLast = 1000
 
 // watchBufferBytes is how far a watch reads ahead of its caller, and so what a caller that
 // stops reading makes the node hold. The writers are near, so it need not cover a long trip.
-const watchBufferBytes = 64 << 10
+// But it allows only about 20 MB a second, so a watch whose caller proves to want more gets wideWatchBufferBytes.
+const watchBufferBytes, wideWatchBufferBytes = 64 << 10, 1 << 20
+
+// errWiden ends a watch that is to go on from its cursor with the wide buffer.
+var errWiden = errors.New("the watch needs a wider buffer")
 
 // Append implements api.TidelineServer.
 func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
@@ -121,12 +126,30 @@ func (g *Gateway) ReadLast(ctx context.Context, r *api.ReadLastRequest) (*api.Re
 
 // Watch implements api.TidelineServer.
 func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) error {
-	called := time.Now()
+	return g.serveWatch(r, stream, func() bool { return false })
+}
+
+// serveWatch asks isEager after each appended event, until it says that the caller would take them faster.
+func (g *Gateway) serveWatch(r *api.WatchRequest, stream api.Tideline_WatchServer, isEager func() bool) error {
+	called, buffer := time.Now(), watchBufferBytes
+	send := func(e *api.Event) error {
+		err := stream.Send(e)
+		if err == nil && e.Type == api.Event_APPENDED && buffer < wideWatchBufferBytes && isEager() {
+			return errWiden
+		}
+		return err
+	}
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
 		var pulse waitingPulse
 		defer pulse.stop()
 		return guard.Gather(ctx, func(room request.Room) error {
-			return g.watch(ctx, client.OnBehalfOf(t.client, request.Origin{Room: room}), r, called, &pulse, stream.Send)
+			c := client.OnBehalfOf(t.client, request.Origin{Room: room})
+			err := g.watch(ctx, c, r, called, buffer, &pulse, send)
+			if err == errWiden {
+				buffer = wideWatchBufferBytes
+				err = g.watch(ctx, c, r, called, buffer, &pulse, send)
+			}
+			return err
 		})
 	})
 }
@@ -134,7 +157,7 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 // watch ends only with an error. While send blocks, the client stops giving the
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
 // It leaves that cursor in r, so that another call goes on from there.
-func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchRequest, called time.Time, pulse *waitingPulse, send func(*api.Event) error) error {
+func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchRequest, called time.Time, buffer int, pulse *waitingPulse, send func(*api.Event) error) error {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return err
@@ -151,7 +174,7 @@ func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchReque
 	if err != nil {
 		return err
 	}
-	f, err := feed.Open(ctx, c, toSource(r), client.WatchOptions{After: client.Cursor(r.After), Since: since, BufferBytes: watchBufferBytes, Subset: toSubset(r.Subset)})
+	f, err := feed.Open(ctx, c, toSource(r), client.WatchOptions{After: client.Cursor(r.After), Since: since, BufferBytes: buffer, Subset: toSubset(r.Subset)})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// A watch's window doubles between these whenever it has read a whole one within a second.
 	firstWatchWindow, largestWatchWindow = 64 << 10, 4 << 20
+	// messageChanges is a node's limit.
+	messageChanges = 100
 )
 
 // A watchCall is the one call of WatchPipeline of a visit.
@@ -89,7 +91,7 @@ func (c *watchCall) sendAll(ctx context.Context, call api.Tideline_WatchPipeline
 		changes := c.changes
 		c.changes = nil
 		c.mu.Unlock()
-		for some := range slices.Chunk(changes, api.MaxManyRequests) {
+		for some := range slices.Chunk(changes, messageChanges) {
 			_ = call.Send(&api.WatchManyRequest{Changes: some}) // The receiver learns why it has failed.
 		}
 	}

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 # How far a watch may be sent ahead of its reader. That doubles whenever it has read so much within a second.
 FIRST_WINDOW, LARGEST_WINDOW = 64 << 10, 4 << 20
-# A node's limit on a message, with room for the longest cursors.
+# A node's limit on a message.
 MESSAGE_CHANGES = 100
 
 
