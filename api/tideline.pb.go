@@ -20,7 +20,7 @@
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
 //   OUT_OF_RANGE         the cluster has forgotten the event that if_last names
-//   NOT_FOUND            the registration has expired or was deregistered
+//   NOT_FOUND            the registration has expired or was deregistered, or the timer is not pending
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
 //   UNAUTHENTICATED      the token is missing, wrong or revoked
@@ -301,7 +301,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type AppendRequest struct {
@@ -2098,6 +2098,508 @@ func (x *StandbyResponse) GetTakeOver() bool {
 	return false
 }
 
+type SetTimerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// A name, as that of a stream is. Each stream has its own.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to When:
+	//
+	//	*SetTimerRequest_AtMs
+	//	*SetTimerRequest_AfterMs
+	When isSetTimerRequest_When `protobuf_oneof:"when"`
+	// The event's payload, of up to 32 KiB.
+	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// As in AppendRequest, but for the name "timer".
+	Headers map[string]string `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in AppendRequest. A timer's event moves the stream's head, so with this a repeated call can't set a fired timer again.
+	IfLast *string `protobuf:"bytes,7,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	// The stream's fence, which is checked now and not when the timer fires. See FENCES above.
+	Fence *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See SEEN above. The revision of the timer that you replace will do.
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTimerRequest) Reset() {
+	*x = SetTimerRequest{}
+	mi := &file_api_tideline_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTimerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTimerRequest) ProtoMessage() {}
+
+func (x *SetTimerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTimerRequest.ProtoReflect.Descriptor instead.
+func (*SetTimerRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetTimerRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *SetTimerRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetTimerRequest) GetWhen() isSetTimerRequest_When {
+	if x != nil {
+		return x.When
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetAtMs() int64 {
+	if x != nil {
+		if x, ok := x.When.(*SetTimerRequest_AtMs); ok {
+			return x.AtMs
+		}
+	}
+	return 0
+}
+
+func (x *SetTimerRequest) GetAfterMs() uint64 {
+	if x != nil {
+		if x, ok := x.When.(*SetTimerRequest_AfterMs); ok {
+			return x.AfterMs
+		}
+	}
+	return 0
+}
+
+func (x *SetTimerRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetIfLast() string {
+	if x != nil && x.IfLast != nil {
+		return *x.IfLast
+	}
+	return ""
+}
+
+func (x *SetTimerRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *SetTimerRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
+func (x *SetTimerRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type isSetTimerRequest_When interface {
+	isSetTimerRequest_When()
+}
+
+type SetTimerRequest_AtMs struct {
+	// In Unix milliseconds. A time in the past fires at once.
+	AtMs int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3,oneof"`
+}
+
+type SetTimerRequest_AfterMs struct {
+	// From when the stream's shard takes this call, by the cluster's clocks.
+	AfterMs uint64 `protobuf:"varint,4,opt,name=after_ms,json=afterMs,proto3,oneof"`
+}
+
+func (*SetTimerRequest_AtMs) isSetTimerRequest_When() {}
+
+func (*SetTimerRequest_AfterMs) isSetTimerRequest_When() {}
+
+type CancelTimerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// These four are as in SetTimerRequest.
+	IfLast        *string       `protobuf:"bytes,7,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	Fence         *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	Seen          *uint64       `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Force         bool          `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTimerRequest) Reset() {
+	*x = CancelTimerRequest{}
+	mi := &file_api_tideline_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTimerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTimerRequest) ProtoMessage() {}
+
+func (x *CancelTimerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTimerRequest.ProtoReflect.Descriptor instead.
+func (*CancelTimerRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CancelTimerRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *CancelTimerRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelTimerRequest) GetIfLast() string {
+	if x != nil && x.IfLast != nil {
+		return *x.IfLast
+	}
+	return ""
+}
+
+func (x *CancelTimerRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *CancelTimerRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
+func (x *CancelTimerRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type ListTimersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Neither lists all.
+	//
+	// Types that are valid to be assigned to Source:
+	//
+	//	*ListTimersRequest_Prefix
+	//	*ListTimersRequest_Stream
+	Source isListTimersRequest_Source `protobuf_oneof:"source"`
+	// The next of the page before.
+	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// The most timers to return: 1,000 by default, and at most 10,000. A page also ends at about 1 MiB.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// After a loss, list what is left instead of failing with DATA_LOSS.
+	IncludeUnsure bool `protobuf:"varint,5,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTimersRequest) Reset() {
+	*x = ListTimersRequest{}
+	mi := &file_api_tideline_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTimersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTimersRequest) ProtoMessage() {}
+
+func (x *ListTimersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTimersRequest.ProtoReflect.Descriptor instead.
+func (*ListTimersRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListTimersRequest) GetSource() isListTimersRequest_Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ListTimersRequest) GetPrefix() string {
+	if x != nil {
+		if x, ok := x.Source.(*ListTimersRequest_Prefix); ok {
+			return x.Prefix
+		}
+	}
+	return ""
+}
+
+func (x *ListTimersRequest) GetStream() string {
+	if x != nil {
+		if x, ok := x.Source.(*ListTimersRequest_Stream); ok {
+			return x.Stream
+		}
+	}
+	return ""
+}
+
+func (x *ListTimersRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListTimersRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListTimersRequest) GetIncludeUnsure() bool {
+	if x != nil {
+		return x.IncludeUnsure
+	}
+	return false
+}
+
+type isListTimersRequest_Source interface {
+	isListTimersRequest_Source()
+}
+
+type ListTimersRequest_Prefix struct {
+	// Of the streams' names.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3,oneof"`
+}
+
+type ListTimersRequest_Stream struct {
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3,oneof"`
+}
+
+func (*ListTimersRequest_Prefix) isListTimersRequest_Source() {}
+
+func (*ListTimersRequest_Stream) isListTimersRequest_Source() {}
+
+type ListTimersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There may be none, even if there is a next.
+	Timers []*Timer `protobuf:"bytes,1,rep,name=timers,proto3" json:"timers,omitempty"`
+	// Where to go on, or empty after the last page.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTimersResponse) Reset() {
+	*x = ListTimersResponse{}
+	mi := &file_api_tideline_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTimersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTimersResponse) ProtoMessage() {}
+
+func (x *ListTimersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTimersResponse.ProtoReflect.Descriptor instead.
+func (*ListTimersResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListTimersResponse) GetTimers() []*Timer {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *ListTimersResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// A Timer is one that is pending.
+type Timer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// When it is due, in Unix milliseconds.
+	AtMs    int64             `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Data    []byte            `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Headers map[string]string `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// That of the write which set it.
+	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A loss may have undone its cancellation, its replacement or its event.
+	Unsure        bool `protobuf:"varint,7,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timer) Reset() {
+	*x = Timer{}
+	mi := &file_api_tideline_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timer) ProtoMessage() {}
+
+func (x *Timer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timer.ProtoReflect.Descriptor instead.
+func (*Timer) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Timer) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Timer) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Timer) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Timer) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Timer) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *Timer) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Timer) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Source:
@@ -2141,7 +2643,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2655,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2668,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchRequest) GetSource() isWatchRequest_Source {
@@ -2350,7 +2852,7 @@ type Subset struct {
 
 func (x *Subset) Reset() {
 	*x = Subset{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2864,7 @@ func (x *Subset) String() string {
 func (*Subset) ProtoMessage() {}
 
 func (x *Subset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2877,7 @@ func (x *Subset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subset.ProtoReflect.Descriptor instead.
 func (*Subset) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Subset) GetKey() string {
@@ -2445,7 +2947,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2959,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2972,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -2660,7 +3162,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +3174,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +3187,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Registration) GetService() string {
@@ -2809,7 +3311,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3323,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3336,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -2897,7 +3399,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3411,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3424,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -2955,7 +3457,7 @@ type DrainInstanceRequest struct {
 
 func (x *DrainInstanceRequest) Reset() {
 	*x = DrainInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3469,7 @@ func (x *DrainInstanceRequest) String() string {
 func (*DrainInstanceRequest) ProtoMessage() {}
 
 func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3482,7 @@ func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainInstanceRequest.ProtoReflect.Descriptor instead.
 func (*DrainInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainInstanceRequest) GetService() string {
@@ -3032,7 +3534,7 @@ type EvictInstanceRequest struct {
 
 func (x *EvictInstanceRequest) Reset() {
 	*x = EvictInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3546,7 @@ func (x *EvictInstanceRequest) String() string {
 func (*EvictInstanceRequest) ProtoMessage() {}
 
 func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3559,7 @@ func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictInstanceRequest.ProtoReflect.Descriptor instead.
 func (*EvictInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EvictInstanceRequest) GetService() string {
@@ -3102,7 +3604,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3616,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3629,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -3166,7 +3668,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3680,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3693,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 type RenewManyRequest struct {
@@ -3206,7 +3708,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3720,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3733,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -3261,7 +3763,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3775,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3788,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -3333,7 +3835,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3847,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3860,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -3469,7 +3971,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3983,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3996,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -3575,7 +4077,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +4089,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +4102,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -3661,7 +4163,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +4175,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +4188,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -3710,7 +4212,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +4224,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +4237,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -3769,7 +4271,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +4283,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +4296,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -3841,7 +4343,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +4355,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +4368,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4001,7 +4503,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4515,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4528,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Problem) GetKind() string {
@@ -4062,7 +4564,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4576,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4589,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HotStream) GetStream() string {
@@ -4125,7 +4627,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4639,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4652,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4210,7 +4712,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4724,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4737,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4309,7 +4811,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4823,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4836,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4423,13 +4925,15 @@ type NodeSummary struct {
 	Archive *ArchiveStatus `protobuf:"bytes,230,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The newest cluster version that its binary knows.
 	NewestClusterVersion uint32 `protobuf:"varint,180,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of the shards that it writes.
+	Timers        *TimerCounts `protobuf:"bytes,320,opt,name=timers,proto3" json:"timers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4945,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4958,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -4660,9 +5164,87 @@ func (x *NodeSummary) GetNewestClusterVersion() uint32 {
 	return 0
 }
 
+func (x *NodeSummary) GetTimers() *TimerCounts {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+type TimerCounts struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Pending uint64                 `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Those of them that have been due for over a second, and for how long the oldest has.
+	Overdue   uint64 `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	OverdueMs uint64 `protobuf:"varint,3,opt,name=overdue_ms,json=overdueMs,proto3" json:"overdue_ms,omitempty"`
+	// Why some of those wait, if not just for their turn.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerCounts) Reset() {
+	*x = TimerCounts{}
+	mi := &file_api_tideline_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerCounts) ProtoMessage() {}
+
+func (x *TimerCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerCounts.ProtoReflect.Descriptor instead.
+func (*TimerCounts) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *TimerCounts) GetPending() uint64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
+func (x *TimerCounts) GetOverdue() uint64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
+func (x *TimerCounts) GetOverdueMs() uint64 {
+	if x != nil {
+		return x.OverdueMs
+	}
+	return 0
+}
+
+func (x *TimerCounts) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest format of which the caller keeps every part and field. Below 4, the call is refused.
+	// Below 5, it fails if the cluster has timers.
 	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4670,7 +5252,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +5264,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +5277,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -4716,6 +5298,7 @@ type BackupPart struct {
 	//	*BackupPart_End_
 	//	*BackupPart_Fence
 	//	*BackupPart_State_
+	//	*BackupPart_Timer
 	Part          isBackupPart_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4723,7 +5306,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +5318,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +5331,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -4812,6 +5395,15 @@ func (x *BackupPart) GetState() *BackupPart_State {
 	return nil
 }
 
+func (x *BackupPart) GetTimer() *BackupPart_State {
+	if x != nil {
+		if x, ok := x.Part.(*BackupPart_Timer); ok {
+			return x.Timer
+		}
+	}
+	return nil
+}
+
 type isBackupPart_Part interface {
 	isBackupPart_Part()
 }
@@ -4840,6 +5432,11 @@ type BackupPart_State_ struct {
 	State *BackupPart_State `protobuf:"bytes,5,opt,name=state,proto3,oneof"`
 }
 
+type BackupPart_Timer struct {
+	// A pending timer. Only a backup of format 5 has any.
+	Timer *BackupPart_State `protobuf:"bytes,6,opt,name=timer,proto3,oneof"`
+}
+
 func (*BackupPart_Header_) isBackupPart_Part() {}
 
 func (*BackupPart_Cursor) isBackupPart_Part() {}
@@ -4851,6 +5448,8 @@ func (*BackupPart_End_) isBackupPart_Part() {}
 func (*BackupPart_Fence) isBackupPart_Part() {}
 
 func (*BackupPart_State_) isBackupPart_Part() {}
+
+func (*BackupPart_Timer) isBackupPart_Part() {}
 
 // To use a group, a token needs the rights to read and write its name, and to read its streams.
 type Group struct {
@@ -4872,7 +5471,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +5483,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +5496,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Group) GetGroup() string {
@@ -4950,7 +5549,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5561,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5574,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 type ConsumeRequest struct {
@@ -5008,7 +5607,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5020,7 +5619,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5033,7 +5632,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -5146,7 +5745,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5757,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5171,7 +5770,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Batch) GetMember() string {
@@ -5254,7 +5853,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5865,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5878,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5327,7 +5926,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5938,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5951,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5375,7 +5974,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5986,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5999,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -5453,7 +6052,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +6064,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +6077,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -5501,7 +6100,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +6112,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +6125,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -5587,7 +6186,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5599,7 +6198,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5612,7 +6211,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -5693,7 +6292,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +6304,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +6317,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -5772,7 +6371,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +6383,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +6396,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -5844,7 +6443,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5856,7 +6455,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5869,7 +6468,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -5897,7 +6496,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6508,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6521,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -5972,7 +6571,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5984,7 +6583,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5997,7 +6596,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -6030,7 +6629,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6042,7 +6641,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6055,7 +6654,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -6078,7 +6677,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6090,7 +6689,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6103,7 +6702,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -6143,7 +6742,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6754,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6767,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6262,7 +6861,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6274,7 +6873,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6287,7 +6886,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6334,7 +6933,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6346,7 +6945,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6359,7 +6958,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6380,7 +6979,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6392,7 +6991,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6405,7 +7004,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -6438,7 +7037,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6450,7 +7049,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6463,7 +7062,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Value) GetKey() string {
@@ -6510,7 +7109,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +7121,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +7134,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -6574,7 +7173,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6586,7 +7185,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6599,7 +7198,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -6722,7 +7321,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6734,7 +7333,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6747,7 +7346,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -6855,7 +7454,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6867,7 +7466,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6880,7 +7479,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{76}
+	return file_api_tideline_proto_rawDescGZIP(), []int{82}
 }
 
 type NamespacesRequest struct {
@@ -6893,7 +7492,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6905,7 +7504,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6918,7 +7517,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{77}
+	return file_api_tideline_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -6940,7 +7539,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6952,7 +7551,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6965,7 +7564,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{78}
+	return file_api_tideline_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -7012,7 +7611,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7024,7 +7623,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7037,7 +7636,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{79}
+	return file_api_tideline_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -7141,7 +7740,7 @@ type WatchManyRequest_Change struct {
 
 func (x *WatchManyRequest_Change) Reset() {
 	*x = WatchManyRequest_Change{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7153,7 +7752,7 @@ func (x *WatchManyRequest_Change) String() string {
 func (*WatchManyRequest_Change) ProtoMessage() {}
 
 func (x *WatchManyRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7212,7 +7811,7 @@ type WatchManyResponse_Part struct {
 
 func (x *WatchManyResponse_Part) Reset() {
 	*x = WatchManyResponse_Part{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7224,7 +7823,7 @@ func (x *WatchManyResponse_Part) String() string {
 func (*WatchManyResponse_Part) ProtoMessage() {}
 
 func (x *WatchManyResponse_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7289,7 +7888,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7301,7 +7900,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7314,7 +7913,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7365,7 +7964,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7377,7 +7976,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7390,7 +7989,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -7457,7 +8056,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7469,7 +8068,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7482,7 +8081,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -7532,7 +8131,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7544,7 +8143,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7557,7 +8156,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -7619,7 +8218,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7631,7 +8230,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7644,7 +8243,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -7752,7 +8351,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[92]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7764,7 +8363,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[92]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7777,7 +8376,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -7832,7 +8431,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[93]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7844,7 +8443,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[93]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7857,7 +8456,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -7934,7 +8533,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[94]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7946,7 +8545,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[94]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7959,7 +8558,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -8001,7 +8600,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8013,7 +8612,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8026,7 +8625,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -8059,7 +8658,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8071,7 +8670,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8084,7 +8683,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -8132,7 +8731,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8144,7 +8743,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8157,7 +8756,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -8327,7 +8926,56 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\acallers\x18\x02 \x01(\rR\acallers\".\n" +
 	"\x0fStandbyResponse\x12\x1b\n" +
-	"\ttake_over\x18\x01 \x01(\bR\btakeOver\"\xd1\x03\n" +
+	"\ttake_over\x18\x01 \x01(\bR\btakeOver\"\x9d\x03\n" +
+	"\x0fSetTimerRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x15\n" +
+	"\x05at_ms\x18\x03 \x01(\x03H\x00R\x04atMs\x12\x1b\n" +
+	"\bafter_ms\x18\x04 \x01(\x04H\x00R\aafterMs\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12C\n" +
+	"\aheaders\x18\x06 \x03(\v2).tideline.v1.SetTimerRequest.HeadersEntryR\aheaders\x12\x1c\n" +
+	"\aif_last\x18\a \x01(\tH\x01R\x06ifLast\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x02R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05force\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x06\n" +
+	"\x04whenB\n" +
+	"\n" +
+	"\b_if_lastB\a\n" +
+	"\x05_seen\"\xcf\x01\n" +
+	"\x12CancelTimerRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +
+	"\aif_last\x18\a \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
+	"\n" +
+	"\b_if_lastB\a\n" +
+	"\x05_seen\"\xa4\x01\n" +
+	"\x11ListTimersRequest\x12\x18\n" +
+	"\x06prefix\x18\x01 \x01(\tH\x00R\x06prefix\x12\x18\n" +
+	"\x06stream\x18\x02 \x01(\tH\x00R\x06stream\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0einclude_unsure\x18\x05 \x01(\bR\rincludeUnsureB\b\n" +
+	"\x06source\"T\n" +
+	"\x12ListTimersResponse\x12*\n" +
+	"\x06timers\x18\x01 \x03(\v2\x12.tideline.v1.TimerR\x06timers\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x83\x02\n" +
+	"\x05Timer\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x129\n" +
+	"\aheaders\x18\x05 \x03(\v2\x1f.tideline.v1.Timer.HeadersEntryR\aheaders\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x03\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -8551,7 +9199,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbb\b\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xee\b\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -8583,12 +9231,19 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0foldest_check_ms\x18\xa0\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
 	"\x0fscrub_period_ms\x18\xa1\x01 \x01(\x04R\rscrubPeriodMs\x125\n" +
 	"\aarchive\x18\xe6\x01 \x01(\v2\x1a.tideline.v1.ArchiveStatusR\aarchive\x125\n" +
-	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
+	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x121\n" +
+	"\x06timers\x18\xc0\x02 \x01(\v2\x18.tideline.v1.TimerCountsR\x06timers\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
+	"\vTimerCounts\x12\x18\n" +
+	"\apending\x18\x01 \x01(\x04R\apending\x12\x18\n" +
+	"\aoverdue\x18\x02 \x01(\x04R\aoverdue\x12\x1d\n" +
+	"\n" +
+	"overdue_ms\x18\x03 \x01(\x04R\toverdueMs\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"'\n" +
 	"\rBackupRequest\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"\xce\x0e\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\x85\x0f\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -8596,7 +9251,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\v2\x1c.tideline.v1.BackupPart.PageH\x00R\x04page\x12/\n" +
 	"\x03end\x18\x04 \x01(\v2\x1b.tideline.v1.BackupPart.EndH\x00R\x03end\x121\n" +
 	"\x05fence\x18\x14 \x01(\v2\x19.tideline.v1.FenceRequestH\x00R\x05fence\x125\n" +
-	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x1a\x8b\x01\n" +
+	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x125\n" +
+	"\x05timer\x18\x06 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05timer\x1a\x8b\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x17\n" +
@@ -8882,7 +9538,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\x9d\x1a\n" +
+	"\x04TRIM\x10\x022\xfe\x1b\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -8940,7 +9596,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06Delete\x12\x1a.tideline.v1.DeleteRequest\x1a\x1a.tideline.v1.WriteResponse\x122\n" +
 	"\x03Get\x12\x17.tideline.v1.GetRequest\x1a\x12.tideline.v1.Value\x12A\n" +
 	"\n" +
-	"ListValues\x12\x1e.tideline.v1.ListValuesRequest\x1a\x13.tideline.v1.ValuesB$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"ListValues\x12\x1e.tideline.v1.ListValuesRequest\x1a\x13.tideline.v1.Values\x12D\n" +
+	"\bSetTimer\x12\x1c.tideline.v1.SetTimerRequest\x1a\x1a.tideline.v1.WriteResponse\x12J\n" +
+	"\vCancelTimer\x12\x1f.tideline.v1.CancelTimerRequest\x1a\x1a.tideline.v1.WriteResponse\x12M\n" +
+	"\n" +
+	"ListTimers\x12\x1e.tideline.v1.ListTimersRequest\x1a\x1f.tideline.v1.ListTimersResponseB$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_tideline_proto_rawDescOnce sync.Once
@@ -8955,7 +9615,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -8983,250 +9643,271 @@ var file_api_tideline_proto_goTypes = []any{
 	(*WatchManyResponse)(nil),           // 23: tideline.v1.WatchManyResponse
 	(*StandbyRequest)(nil),              // 24: tideline.v1.StandbyRequest
 	(*StandbyResponse)(nil),             // 25: tideline.v1.StandbyResponse
-	(*WatchRequest)(nil),                // 26: tideline.v1.WatchRequest
-	(*Subset)(nil),                      // 27: tideline.v1.Subset
-	(*Event)(nil),                       // 28: tideline.v1.Event
-	(*Registration)(nil),                // 29: tideline.v1.Registration
-	(*RegisterRequest)(nil),             // 30: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),            // 31: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),        // 32: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),        // 33: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),                // 34: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),               // 35: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),            // 36: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),               // 37: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),             // 38: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),            // 39: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),           // 40: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),           // 41: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),          // 42: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),               // 43: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),              // 44: tideline.v1.StatusResponse
-	(*Problem)(nil),                     // 45: tideline.v1.Problem
-	(*HotStream)(nil),                   // 46: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 47: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 48: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 49: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 50: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),               // 51: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 52: tideline.v1.BackupPart
-	(*Group)(nil),                       // 53: tideline.v1.Group
-	(*GroupChanged)(nil),                // 54: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 55: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 56: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 57: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 58: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 59: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 60: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 61: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 62: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 63: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 64: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 65: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 66: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 67: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 68: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 69: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 70: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 71: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 72: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 73: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 74: tideline.v1.Value
-	(*Values)(nil),                      // 75: tideline.v1.Values
-	(*Namespace)(nil),                   // 76: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 77: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 78: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 79: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 80: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 81: tideline.v1.ArchiveStatus
-	nil,                                 // 82: tideline.v1.AppendRequest.HeadersEntry
-	(*WatchManyRequest_Change)(nil),     // 83: tideline.v1.WatchManyRequest.Change
-	(*WatchManyResponse_Part)(nil),      // 84: tideline.v1.WatchManyResponse.Part
-	nil,                                 // 85: tideline.v1.Event.HeadersEntry
-	nil,                                 // 86: tideline.v1.Registration.MetaEntry
-	nil,                                 // 87: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 88: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 89: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 90: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 91: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 92: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 93: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 94: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 95: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 96: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 97: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 98: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 99: tideline.v1.LockQueue.Holder
+	(*SetTimerRequest)(nil),             // 26: tideline.v1.SetTimerRequest
+	(*CancelTimerRequest)(nil),          // 27: tideline.v1.CancelTimerRequest
+	(*ListTimersRequest)(nil),           // 28: tideline.v1.ListTimersRequest
+	(*ListTimersResponse)(nil),          // 29: tideline.v1.ListTimersResponse
+	(*Timer)(nil),                       // 30: tideline.v1.Timer
+	(*WatchRequest)(nil),                // 31: tideline.v1.WatchRequest
+	(*Subset)(nil),                      // 32: tideline.v1.Subset
+	(*Event)(nil),                       // 33: tideline.v1.Event
+	(*Registration)(nil),                // 34: tideline.v1.Registration
+	(*RegisterRequest)(nil),             // 35: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),            // 36: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),        // 37: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),        // 38: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),                // 39: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),               // 40: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),            // 41: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),               // 42: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),             // 43: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 44: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),           // 45: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),           // 46: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),          // 47: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),               // 48: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),              // 49: tideline.v1.StatusResponse
+	(*Problem)(nil),                     // 50: tideline.v1.Problem
+	(*HotStream)(nil),                   // 51: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 52: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 53: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 54: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 55: tideline.v1.NodeSummary
+	(*TimerCounts)(nil),                 // 56: tideline.v1.TimerCounts
+	(*BackupRequest)(nil),               // 57: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 58: tideline.v1.BackupPart
+	(*Group)(nil),                       // 59: tideline.v1.Group
+	(*GroupChanged)(nil),                // 60: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 61: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 62: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 63: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 64: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 65: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 66: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 67: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 68: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 69: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 70: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 71: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 72: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 73: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 74: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 75: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 76: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 77: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 78: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 79: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 80: tideline.v1.Value
+	(*Values)(nil),                      // 81: tideline.v1.Values
+	(*Namespace)(nil),                   // 82: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 83: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 84: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 85: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 86: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 87: tideline.v1.ArchiveStatus
+	nil,                                 // 88: tideline.v1.AppendRequest.HeadersEntry
+	(*WatchManyRequest_Change)(nil),     // 89: tideline.v1.WatchManyRequest.Change
+	(*WatchManyResponse_Part)(nil),      // 90: tideline.v1.WatchManyResponse.Part
+	nil,                                 // 91: tideline.v1.SetTimerRequest.HeadersEntry
+	nil,                                 // 92: tideline.v1.Timer.HeadersEntry
+	nil,                                 // 93: tideline.v1.Event.HeadersEntry
+	nil,                                 // 94: tideline.v1.Registration.MetaEntry
+	nil,                                 // 95: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 96: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 97: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 98: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 99: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 100: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 101: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 102: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 103: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 104: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 105: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 106: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 107: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	82,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	29,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	88,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	34,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
 	2,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
 	13,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
 	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	28,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	33,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
 	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	83,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
-	84,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
-	27,  // 12: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
-	1,   // 13: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	29,  // 14: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	29,  // 15: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	85,  // 16: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	74,  // 17: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	86,  // 18: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	29,  // 19: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	10,  // 20: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	34,  // 21: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	29,  // 22: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	87,  // 23: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	27,  // 24: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	29,  // 25: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	3,   // 26: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	50,  // 27: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	45,  // 28: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	46,  // 29: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	76,  // 30: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	47,  // 31: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	48,  // 32: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	62,  // 33: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	49,  // 34: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	88,  // 35: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	81,  // 36: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	89,  // 37: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	90,  // 38: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	93,  // 39: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	95,  // 40: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 41: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	91,  // 42: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	96,  // 43: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	28,  // 44: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	98,  // 45: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	61,  // 46: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	62,  // 47: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	63,  // 48: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	99,  // 49: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 50: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 51: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	74,  // 52: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 53: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 54: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	76,  // 55: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	26,  // 56: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
-	28,  // 57: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
-	76,  // 58: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	92,  // 59: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	28,  // 60: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	94,  // 61: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	94,  // 62: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	94,  // 63: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	94,  // 64: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	76,  // 65: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	97,  // 66: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 67: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 68: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 69: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 70: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 71: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 72: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 73: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	26,  // 74: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	22,  // 75: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
-	24,  // 76: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
-	30,  // 77: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	34,  // 78: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	36,  // 79: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	36,  // 80: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	37,  // 81: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	34,  // 82: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	32,  // 83: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	33,  // 84: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	38,  // 85: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	38,  // 86: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	40,  // 87: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	41,  // 88: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 89: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 90: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 91: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 92: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	77,  // 93: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	79,  // 94: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	43,  // 95: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	51,  // 96: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	55,  // 97: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	57,  // 98: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	59,  // 99: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	53,  // 100: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	53,  // 101: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	53,  // 102: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	53,  // 103: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	64,  // 104: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	64,  // 105: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	64,  // 106: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	66,  // 107: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	66,  // 108: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	68,  // 109: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	68,  // 110: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	70,  // 111: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	71,  // 112: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	72,  // 113: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	73,  // 114: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 115: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 116: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 117: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 118: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 119: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 120: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 121: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	28,  // 122: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	23,  // 123: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
-	25,  // 124: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
-	31,  // 125: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	35,  // 126: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 127: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 128: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 129: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 130: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 131: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 132: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	39,  // 133: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	39,  // 134: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 135: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	42,  // 136: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 137: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 138: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 139: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 140: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	78,  // 141: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	80,  // 142: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	44,  // 143: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	52,  // 144: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	56,  // 145: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	58,  // 146: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	60,  // 147: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	54,  // 148: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	54,  // 149: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	54,  // 150: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	54,  // 151: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	65,  // 152: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	65,  // 153: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	65,  // 154: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	67,  // 155: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 156: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	69,  // 157: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	69,  // 158: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 159: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 160: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	74,  // 161: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	75,  // 162: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	115, // [115:163] is the sub-list for method output_type
-	67,  // [67:115] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	89,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
+	90,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
+	91,  // 12: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
+	3,   // 13: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 14: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	30,  // 15: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
+	92,  // 16: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
+	32,  // 17: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	1,   // 18: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	34,  // 19: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	34,  // 20: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	93,  // 21: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	80,  // 22: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	94,  // 23: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	34,  // 24: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	10,  // 25: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	39,  // 26: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	34,  // 27: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	95,  // 28: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	32,  // 29: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	34,  // 30: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	3,   // 31: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	55,  // 32: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	50,  // 33: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	51,  // 34: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	82,  // 35: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	52,  // 36: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	53,  // 37: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	68,  // 38: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	54,  // 39: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	96,  // 40: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	87,  // 41: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	56,  // 42: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
+	97,  // 43: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	98,  // 44: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	101, // 45: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	103, // 46: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 47: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	99,  // 48: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	99,  // 49: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
+	104, // 50: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	33,  // 51: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	106, // 52: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	67,  // 53: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	68,  // 54: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	69,  // 55: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	107, // 56: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 57: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 58: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	80,  // 59: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 60: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 61: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	82,  // 62: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	31,  // 63: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
+	33,  // 64: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
+	82,  // 65: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	100, // 66: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	33,  // 67: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	102, // 68: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	102, // 69: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	102, // 70: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	102, // 71: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	82,  // 72: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	105, // 73: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 74: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 75: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 76: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 77: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 78: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 79: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 80: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	31,  // 81: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	22,  // 82: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
+	24,  // 83: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
+	35,  // 84: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	39,  // 85: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	41,  // 86: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	41,  // 87: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	42,  // 88: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	39,  // 89: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	37,  // 90: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	38,  // 91: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	43,  // 92: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	43,  // 93: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	45,  // 94: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	46,  // 95: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 96: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 97: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 98: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 99: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	83,  // 100: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	85,  // 101: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	48,  // 102: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	57,  // 103: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	61,  // 104: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	63,  // 105: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	65,  // 106: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	59,  // 107: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	59,  // 108: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	59,  // 109: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	59,  // 110: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	70,  // 111: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	70,  // 112: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	70,  // 113: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	72,  // 114: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	72,  // 115: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	74,  // 116: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	74,  // 117: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	76,  // 118: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	77,  // 119: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	78,  // 120: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	79,  // 121: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	26,  // 122: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	27,  // 123: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	28,  // 124: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	10,  // 125: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 126: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 127: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 128: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 129: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 130: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 131: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	33,  // 132: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	23,  // 133: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
+	25,  // 134: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
+	36,  // 135: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	40,  // 136: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 137: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 138: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 139: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 140: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 141: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 142: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	44,  // 143: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	44,  // 144: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 145: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	47,  // 146: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 147: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 148: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 149: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 150: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	84,  // 151: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	86,  // 152: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	49,  // 153: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	58,  // 154: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	62,  // 155: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	64,  // 156: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	66,  // 157: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	60,  // 158: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	60,  // 159: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	60,  // 160: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	60,  // 161: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	71,  // 162: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	71,  // 163: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	71,  // 164: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	73,  // 165: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 166: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	75,  // 167: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	75,  // 168: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 169: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 170: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	80,  // 171: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	81,  // 172: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	10,  // 173: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	10,  // 174: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	29,  // 175: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	125, // [125:176] is the sub-list for method output_type
+	74,  // [74:125] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -9246,6 +9927,15 @@ func file_api_tideline_proto_init() {
 	}
 	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{
+		(*SetTimerRequest_AtMs)(nil),
+		(*SetTimerRequest_AfterMs)(nil),
+	}
+	file_api_tideline_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{
+		(*ListTimersRequest_Prefix)(nil),
+		(*ListTimersRequest_Stream)(nil),
+	}
+	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{
 		(*WatchRequest_Stream)(nil),
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
@@ -9253,49 +9943,50 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Streams)(nil),
 		(*WatchRequest_Values)(nil),
 	}
-	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[30].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[41].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[50].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[56].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
 		(*BackupPart_End_)(nil),
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
+		(*BackupPart_Timer)(nil),
 	}
-	file_api_tideline_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[63].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[74].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[72].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[78].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[81].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[88].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[96].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   98,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
