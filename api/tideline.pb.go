@@ -4337,8 +4337,10 @@ type StatusResponse struct {
 	History string `protobuf:"bytes,200,opt,name=history,proto3" json:"history,omitempty"`
 	// Which formats the nodes may write. `tideline upgrade finish` raises it.
 	ClusterVersion uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By name. Empty if the nodes have no zones.
+	Zones         []*ZoneSummary `protobuf:"bytes,480,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -4490,6 +4492,67 @@ func (x *StatusResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetZones() []*ZoneSummary {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The zone's nodes have synced every write to a shard that was acknowledged over so long ago. Absent while
+	// that is unknown for some shard: its home there is silent or has just started, or it has none there.
+	BehindMs      *uint64 `protobuf:"varint,2,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneSummary) Reset() {
+	*x = ZoneSummary{}
+	mi := &file_api_tideline_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneSummary) ProtoMessage() {}
+
+func (x *ZoneSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneSummary.ProtoReflect.Descriptor instead.
+func (*ZoneSummary) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ZoneSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneSummary) GetBehindMs() uint64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as "disk_full". docs/monitoring.md lists the kinds, and more may be added.
@@ -4503,7 +4566,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4578,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4591,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Problem) GetKind() string {
@@ -4564,7 +4627,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4639,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4652,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HotStream) GetStream() string {
@@ -4627,7 +4690,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4702,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4715,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4712,7 +4775,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4724,7 +4787,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4737,7 +4800,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4811,7 +4874,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4886,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4899,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4933,7 +4996,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5008,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5021,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -5185,7 +5248,7 @@ type TimerCounts struct {
 
 func (x *TimerCounts) Reset() {
 	*x = TimerCounts{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5260,7 @@ func (x *TimerCounts) String() string {
 func (*TimerCounts) ProtoMessage() {}
 
 func (x *TimerCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5210,7 +5273,7 @@ func (x *TimerCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerCounts.ProtoReflect.Descriptor instead.
 func (*TimerCounts) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TimerCounts) GetPending() uint64 {
@@ -5252,7 +5315,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5327,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5340,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -5306,7 +5369,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +5381,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5331,7 +5394,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -5471,7 +5534,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5546,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5559,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Group) GetGroup() string {
@@ -5549,7 +5612,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5561,7 +5624,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5574,7 +5637,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 type ConsumeRequest struct {
@@ -5607,7 +5670,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5682,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5695,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -5745,7 +5808,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5757,7 +5820,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5770,7 +5833,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Batch) GetMember() string {
@@ -5853,7 +5916,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5865,7 +5928,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +5941,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5926,7 +5989,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5938,7 +6001,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5951,7 +6014,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5974,7 +6037,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5986,7 +6049,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5999,7 +6062,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -6052,7 +6115,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6064,7 +6127,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6077,7 +6140,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -6100,7 +6163,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +6175,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6188,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -6186,7 +6249,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6198,7 +6261,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6211,7 +6274,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -6292,7 +6355,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6304,7 +6367,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6317,7 +6380,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -6371,7 +6434,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6383,7 +6446,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6396,7 +6459,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -6443,7 +6506,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +6518,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +6531,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -6496,7 +6559,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6508,7 +6571,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6521,7 +6584,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -6571,7 +6634,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6583,7 +6646,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6596,7 +6659,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -6629,7 +6692,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6641,7 +6704,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6654,7 +6717,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -6677,7 +6740,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +6752,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +6765,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -6742,7 +6805,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6754,7 +6817,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6767,7 +6830,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6861,7 +6924,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6873,7 +6936,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6886,7 +6949,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6933,7 +6996,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7008,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7021,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{76}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6979,7 +7042,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +7054,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7067,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{77}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -7037,7 +7100,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7049,7 +7112,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7062,7 +7125,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{78}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Value) GetKey() string {
@@ -7109,7 +7172,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7121,7 +7184,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7134,7 +7197,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{79}
+	return file_api_tideline_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -7173,7 +7236,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7185,7 +7248,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7198,7 +7261,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{80}
+	return file_api_tideline_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -7321,7 +7384,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7333,7 +7396,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7346,7 +7409,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{81}
+	return file_api_tideline_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -7454,7 +7517,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7466,7 +7529,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7479,7 +7542,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{82}
+	return file_api_tideline_proto_rawDescGZIP(), []int{83}
 }
 
 type NamespacesRequest struct {
@@ -7492,7 +7555,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7504,7 +7567,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7517,7 +7580,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{83}
+	return file_api_tideline_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -7539,7 +7602,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7551,7 +7614,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7564,7 +7627,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{84}
+	return file_api_tideline_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -7611,7 +7674,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +7686,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +7699,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{85}
+	return file_api_tideline_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -7740,7 +7803,7 @@ type WatchManyRequest_Change struct {
 
 func (x *WatchManyRequest_Change) Reset() {
 	*x = WatchManyRequest_Change{}
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7752,7 +7815,7 @@ func (x *WatchManyRequest_Change) String() string {
 func (*WatchManyRequest_Change) ProtoMessage() {}
 
 func (x *WatchManyRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[87]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7811,7 +7874,7 @@ type WatchManyResponse_Part struct {
 
 func (x *WatchManyResponse_Part) Reset() {
 	*x = WatchManyResponse_Part{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7823,7 +7886,7 @@ func (x *WatchManyResponse_Part) String() string {
 func (*WatchManyResponse_Part) ProtoMessage() {}
 
 func (x *WatchManyResponse_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7888,7 +7951,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7900,7 +7963,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7913,7 +7976,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7964,7 +8027,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7976,7 +8039,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7989,7 +8052,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -8056,7 +8119,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8068,7 +8131,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8081,7 +8144,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -8131,7 +8194,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8143,7 +8206,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8156,7 +8219,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -8218,7 +8281,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8230,7 +8293,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8243,7 +8306,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -8351,7 +8414,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[100]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8363,7 +8426,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[100]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8376,7 +8439,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -8431,7 +8494,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[101]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8443,7 +8506,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[101]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8456,7 +8519,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -8533,7 +8596,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[102]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8545,7 +8608,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[102]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8558,7 +8621,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -8600,7 +8663,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[103]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8612,7 +8675,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[103]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8625,7 +8688,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -8658,7 +8721,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[104]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8670,7 +8733,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[104]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8683,7 +8746,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -8731,7 +8794,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[105]
+	mi := &file_api_tideline_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8743,7 +8806,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[105]
+	mi := &file_api_tideline_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8756,7 +8819,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -9147,7 +9210,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06unsure\x18\x15 \x01(\bR\x06unsure\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xbb\x05\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xec\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -9171,7 +9234,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\x12(\n" +
-	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\"M\n" +
+	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x12/\n" +
+	"\x05zones\x18\xe0\x03 \x03(\v2\x18.tideline.v1.ZoneSummaryR\x05zones\"Q\n" +
+	"\vZoneSummary\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\tbehind_ms\x18\x02 \x01(\x04H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_ms\"M\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x12\n" +
@@ -9615,7 +9684,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -9667,68 +9736,69 @@ var file_api_tideline_proto_goTypes = []any{
 	(*LoadCursorResponse)(nil),          // 47: tideline.v1.LoadCursorResponse
 	(*StatusRequest)(nil),               // 48: tideline.v1.StatusRequest
 	(*StatusResponse)(nil),              // 49: tideline.v1.StatusResponse
-	(*Problem)(nil),                     // 50: tideline.v1.Problem
-	(*HotStream)(nil),                   // 51: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 52: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 53: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 54: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 55: tideline.v1.NodeSummary
-	(*TimerCounts)(nil),                 // 56: tideline.v1.TimerCounts
-	(*BackupRequest)(nil),               // 57: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 58: tideline.v1.BackupPart
-	(*Group)(nil),                       // 59: tideline.v1.Group
-	(*GroupChanged)(nil),                // 60: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 61: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 62: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 63: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 64: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 65: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 66: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 67: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 68: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 69: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 70: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 71: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 72: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 73: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 74: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 75: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 76: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 77: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 78: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 79: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 80: tideline.v1.Value
-	(*Values)(nil),                      // 81: tideline.v1.Values
-	(*Namespace)(nil),                   // 82: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 83: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 84: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 85: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 86: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 87: tideline.v1.ArchiveStatus
-	nil,                                 // 88: tideline.v1.AppendRequest.HeadersEntry
-	(*WatchManyRequest_Change)(nil),     // 89: tideline.v1.WatchManyRequest.Change
-	(*WatchManyResponse_Part)(nil),      // 90: tideline.v1.WatchManyResponse.Part
-	nil,                                 // 91: tideline.v1.SetTimerRequest.HeadersEntry
-	nil,                                 // 92: tideline.v1.Timer.HeadersEntry
-	nil,                                 // 93: tideline.v1.Event.HeadersEntry
-	nil,                                 // 94: tideline.v1.Registration.MetaEntry
-	nil,                                 // 95: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 96: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 97: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 98: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 99: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 100: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 101: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 102: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 103: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 104: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 105: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 106: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 107: tideline.v1.LockQueue.Holder
+	(*ZoneSummary)(nil),                 // 50: tideline.v1.ZoneSummary
+	(*Problem)(nil),                     // 51: tideline.v1.Problem
+	(*HotStream)(nil),                   // 52: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 53: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 54: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 55: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 56: tideline.v1.NodeSummary
+	(*TimerCounts)(nil),                 // 57: tideline.v1.TimerCounts
+	(*BackupRequest)(nil),               // 58: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 59: tideline.v1.BackupPart
+	(*Group)(nil),                       // 60: tideline.v1.Group
+	(*GroupChanged)(nil),                // 61: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 62: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 63: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 64: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 65: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 66: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 67: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 68: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 69: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 70: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 71: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 72: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 73: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 74: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 75: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 76: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 77: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 78: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 79: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 80: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 81: tideline.v1.Value
+	(*Values)(nil),                      // 82: tideline.v1.Values
+	(*Namespace)(nil),                   // 83: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 84: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 85: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 86: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 87: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 88: tideline.v1.ArchiveStatus
+	nil,                                 // 89: tideline.v1.AppendRequest.HeadersEntry
+	(*WatchManyRequest_Change)(nil),     // 90: tideline.v1.WatchManyRequest.Change
+	(*WatchManyResponse_Part)(nil),      // 91: tideline.v1.WatchManyResponse.Part
+	nil,                                 // 92: tideline.v1.SetTimerRequest.HeadersEntry
+	nil,                                 // 93: tideline.v1.Timer.HeadersEntry
+	nil,                                 // 94: tideline.v1.Event.HeadersEntry
+	nil,                                 // 95: tideline.v1.Registration.MetaEntry
+	nil,                                 // 96: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 97: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 98: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 99: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 100: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 101: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 102: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 103: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 104: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 105: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 106: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 107: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 108: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	88,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	89,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	34,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -9737,177 +9807,178 @@ var file_api_tideline_proto_depIdxs = []int32{
 	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
 	33,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
 	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	89,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
-	90,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
-	91,  // 12: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
+	90,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
+	91,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
+	92,  // 12: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
 	3,   // 13: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
 	3,   // 14: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
 	30,  // 15: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
-	92,  // 16: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
+	93,  // 16: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
 	32,  // 17: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
 	1,   // 18: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	34,  // 19: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	34,  // 20: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	93,  // 21: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	80,  // 22: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	94,  // 23: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	94,  // 21: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	81,  // 22: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	95,  // 23: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
 	34,  // 24: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
 	10,  // 25: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
 	39,  // 26: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
 	34,  // 27: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	95,  // 28: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	96,  // 28: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
 	32,  // 29: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
 	34,  // 30: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
 	3,   // 31: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	55,  // 32: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	50,  // 33: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	51,  // 34: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	82,  // 35: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	52,  // 36: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	53,  // 37: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	68,  // 38: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	54,  // 39: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	96,  // 40: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	87,  // 41: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	56,  // 42: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
-	97,  // 43: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	98,  // 44: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	101, // 45: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	103, // 46: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 47: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	99,  // 48: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	99,  // 49: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
-	104, // 50: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	33,  // 51: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	106, // 52: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	67,  // 53: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	68,  // 54: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	69,  // 55: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	107, // 56: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 57: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 58: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	80,  // 59: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 60: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 61: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	82,  // 62: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	31,  // 63: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
-	33,  // 64: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
-	82,  // 65: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	100, // 66: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	33,  // 67: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	102, // 68: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	102, // 69: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	102, // 70: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	102, // 71: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	82,  // 72: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	105, // 73: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 74: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 75: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 76: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 77: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 78: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 79: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 80: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	31,  // 81: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	22,  // 82: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
-	24,  // 83: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
-	35,  // 84: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	39,  // 85: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	41,  // 86: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	41,  // 87: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	42,  // 88: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	39,  // 89: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	37,  // 90: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	38,  // 91: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	43,  // 92: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	43,  // 93: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	45,  // 94: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	46,  // 95: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 96: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 97: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 98: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 99: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	83,  // 100: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	85,  // 101: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	48,  // 102: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	57,  // 103: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	61,  // 104: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	63,  // 105: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	65,  // 106: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	59,  // 107: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	59,  // 108: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	59,  // 109: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	59,  // 110: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	70,  // 111: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	70,  // 112: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	70,  // 113: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	72,  // 114: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	72,  // 115: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	74,  // 116: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	74,  // 117: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	76,  // 118: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	77,  // 119: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	78,  // 120: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	79,  // 121: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	26,  // 122: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
-	27,  // 123: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
-	28,  // 124: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
-	10,  // 125: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 126: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 127: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 128: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 129: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 130: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 131: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	33,  // 132: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	23,  // 133: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
-	25,  // 134: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
-	36,  // 135: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	40,  // 136: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 137: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 138: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 139: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 140: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 141: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 142: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	44,  // 143: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	44,  // 144: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 145: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	47,  // 146: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 147: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 148: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 149: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 150: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	84,  // 151: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	86,  // 152: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	49,  // 153: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	58,  // 154: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	62,  // 155: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	64,  // 156: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	66,  // 157: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	60,  // 158: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	60,  // 159: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	60,  // 160: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	60,  // 161: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	71,  // 162: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	71,  // 163: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	71,  // 164: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	73,  // 165: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 166: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	75,  // 167: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	75,  // 168: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 169: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 170: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	80,  // 171: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	81,  // 172: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	10,  // 173: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
-	10,  // 174: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
-	29,  // 175: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
-	125, // [125:176] is the sub-list for method output_type
-	74,  // [74:125] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	56,  // 32: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	51,  // 33: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	52,  // 34: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	83,  // 35: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	53,  // 36: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	54,  // 37: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	50,  // 38: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
+	69,  // 39: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	55,  // 40: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	97,  // 41: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	88,  // 42: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	57,  // 43: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
+	98,  // 44: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	99,  // 45: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	102, // 46: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	104, // 47: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 48: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	100, // 49: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	100, // 50: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
+	105, // 51: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	33,  // 52: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	107, // 53: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	68,  // 54: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	69,  // 55: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	70,  // 56: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	108, // 57: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 58: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 59: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	81,  // 60: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 61: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 62: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	83,  // 63: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	31,  // 64: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
+	33,  // 65: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
+	83,  // 66: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	101, // 67: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	33,  // 68: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	103, // 69: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	103, // 70: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	103, // 71: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	103, // 72: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	83,  // 73: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	106, // 74: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 75: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 76: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 77: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 78: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 79: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 80: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 81: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	31,  // 82: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	22,  // 83: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
+	24,  // 84: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
+	35,  // 85: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	39,  // 86: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	41,  // 87: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	41,  // 88: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	42,  // 89: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	39,  // 90: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	37,  // 91: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	38,  // 92: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	43,  // 93: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	43,  // 94: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	45,  // 95: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	46,  // 96: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 97: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 98: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 99: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 100: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	84,  // 101: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	86,  // 102: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	48,  // 103: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	58,  // 104: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	62,  // 105: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	64,  // 106: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	66,  // 107: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	60,  // 108: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	60,  // 109: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	60,  // 110: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	60,  // 111: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	71,  // 112: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	71,  // 113: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	71,  // 114: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	73,  // 115: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	73,  // 116: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	75,  // 117: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	75,  // 118: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	77,  // 119: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	78,  // 120: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	79,  // 121: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	80,  // 122: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	26,  // 123: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	27,  // 124: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	28,  // 125: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	10,  // 126: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 127: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 128: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 129: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 130: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 131: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 132: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	33,  // 133: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	23,  // 134: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
+	25,  // 135: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
+	36,  // 136: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	40,  // 137: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 138: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 139: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 140: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 141: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 142: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 143: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	44,  // 144: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	44,  // 145: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 146: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	47,  // 147: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 148: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 149: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 150: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 151: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	85,  // 152: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	87,  // 153: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	49,  // 154: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	59,  // 155: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	63,  // 156: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	65,  // 157: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	67,  // 158: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	61,  // 159: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 160: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 161: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 162: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	72,  // 163: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	72,  // 164: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	72,  // 165: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	74,  // 166: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 167: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	76,  // 168: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	76,  // 169: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 170: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 171: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	81,  // 172: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	82,  // 173: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	10,  // 174: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	10,  // 175: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	29,  // 176: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	126, // [126:177] is the sub-list for method output_type
+	75,  // [75:126] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -9953,7 +10024,8 @@ func file_api_tideline_proto_init() {
 		(*DiscoverRequest_Prefix)(nil),
 	}
 	file_api_tideline_proto_msgTypes[43].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[56].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -9962,31 +10034,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_State_)(nil),
 		(*BackupPart_Timer)(nil),
 	}
-	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[63].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[74].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[78].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[81].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[96].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[97].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   106,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

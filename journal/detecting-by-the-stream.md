@@ -81,3 +81,21 @@ The balancer also acted on chance: in an even load of bursts, a window now and t
 ## The bench's own part
 
 At full load, `isolate` took 125 to 141 ms to attach its socket filters, which the kernel compiles one by one. The peers were cut within about 15 ms, but the rest of that work ran beside the failover. A connection that is wholly cut now gets a socket option instead. To compare with b18acb5, apply [this patch](measurements/quick-cut-for-b18acb5.patch) to its tree.
+
+## Closer keepalives under load
+
+At Harborline's load the learnt timeout was 25 to 29 ms, though envelopes come every millisecond or two. A trial (c8054b7a) logged every long gap on a quiet 32-thread machine, in three runs of 22 s for each spacing of keepalives, in turn. These are the counts of gaps over so many ms, in all three runs:
+
+| keepalives | gap | 8 | 10 | 12 | 14 | 16 | 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 ms apart | as it was learnt | 4,121 | 487 | 105 | 47 | 15 | 0 |
+| | without the watcher's own last turn | 280 | 31 | 13 | 2 | 0 | 0 |
+| | that, at two watchers together | 58 | 7 | 3 | 0 | 0 | 0 |
+| 3 ms apart | as it was learnt | 2,115 | 177 | 32 | 13 | 5 | 0 |
+| | without the watcher's own last turn | 20 | 2 | 0 | 0 | 0 | 0 |
+| | that, at two watchers together | 3 | 0 | 0 | 0 | 0 | 0 |
+
+**Most of what a node learnt was its own lateness.** An envelope that lay unread during a long turn ended its gap only when that turn did. Such a gap can raise no alarm, so it is now left out, where two busy partners' envelopes show that the watcher was late and not asleep. That alone takes about 3 ms off the longest gap.
+A node with over 2,000 appends a second also keeps its gaps to 3 ms, which takes off about 4 more. It says so in its heartbeats, and stops while its pings queue. The servers took 10.0 to 10.2 cores, against 9.9 to 10.2. Lighter loads are as before.
+
+The margin of 12 ms over the longest gap stays, though no gap came near it. A minute of samples says nothing of the rare pause of a virtual machine, and a shorter timeout that buys false alarms is no gain. Even so, a pause of 19 to 27 ms of a busy node is now an alarm, where it was not. A calm hour has not been run.
