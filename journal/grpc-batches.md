@@ -9,7 +9,7 @@ A watch was a call, and each event a message. Python reads one message of a call
 | question | chosen | why |
 | --- | --- | --- |
 | A field of `Watch` for batches, or a new call? | A call that carries many watches. | A client of many quiet watches gains only from sharing messages. `UNIMPLEMENTED` tells the packages that a node is of 0.4.0. |
-| What holds back a slow reader? | Credit for each watch, in bytes. | HTTP/2's window is for a call, so one unread watch would stop the rest. A package begins with 64 KiB, and doubles that up to 4 MiB whenever it has read a whole window within a second. |
+| What holds back a slow reader? | Credit for each watch, in bytes. | HTTP/2's window is for a call, so one unread watch would stop the rest. A package begins with 64 KiB, and doubles that up to a few MiB whenever it has read a whole window within a second. |
 | Rights and charges? | Each watch goes through the guard as a call of `Watch`, as one over HTTP does. | Nothing is written twice. A watch without credit counts as a blocked stream, and is evicted like one. |
 | How long does a message wait to fill? | Not at all. | It has what gathered while the last was sent. Deliveries already come in the relay's rounds. |
 

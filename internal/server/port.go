@@ -60,11 +60,11 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	if room := l.guard.FitDescriptors(); room < cmp.Or(c.Limits.Connections, guard.DefaultLimits.Connections) {
 		c.Log.Warn("the limit on open files leaves room for fewer clients than --max-connections: raise it with ulimit -n", "connections", room)
 	}
-	mux := transport.NewMux(l.guard.Listen(poller.Listener{Listener: listener}), c.Log)
+	mux := transport.NewMux(l.guard.Listen(poller.Listener{Listener: l.poller.Beating(listener)}), c.Log)
 	mux.TLS, l.handshakeLag = c.serverTLS, mux.HandshakeLag
 	mux.Handle(transport.PeerPreamble, l.admitPeers(peers.Serve))
 	mux.Handle(api.SessionPreamble, l.serveSession)
-	grpcListener := mux.Listen(transport.HTTP2Preamble)
+	grpcListener := poller.PacedListener{Listener: mux.Listen(transport.HTTP2Preamble)}
 	httpListener := guard.CountLines(mux.Listen(""))
 
 	var ctx context.Context

@@ -14,7 +14,7 @@ import { now, onAbort } from "./waiting.js";
 
 /** How far a watch may be sent ahead of its reader. That doubles whenever it has read so much within a second. */
 const FIRST_WINDOW = 64 << 10;
-const LARGEST_WINDOW = 4 << 20;
+const LARGEST_WINDOW = 2 << 20;
 /** A node's limit on a message. */
 const MESSAGE_CHANGES = 100;
 

@@ -13,7 +13,7 @@ import (
 const (
 	// bundleBytes bounds a message of WatchPipeline, unless it has only one event. A busy
 	// event loop reads one message in a few turns, so this also bounds what it gets in that time.
-	bundleBytes = 512 << 10
+	bundleBytes = 1 << 20
 	// bundleEnds is how many ends of watches may be unsent before no more watches are started.
 	bundleEnds = 64
 )

@@ -61,6 +61,8 @@ func (l *load) countClient(countedIn *uint64, window uint64) {
 type pace struct {
 	// gap is the time between rounds, or 0 while they are not paced.
 	gap atomic.Int64
+	// crowded is set while that is for a crowd.
+	crowded atomic.Bool
 	// least is a floor for the time between turns.
 	least atomic.Int64
 	// This window began at began, and has had the load that follows. Its number goes by the clock, since windows
@@ -98,6 +100,7 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 		gap = time.Duration(float64(gap) * stretchFor(p.starved))
 	}
 	p.gap.Store(int64(gap))
+	p.crowded.Store(crowded)
 	p.window.Store(uint64(now / countWindow))
 	p.began = now
 	return elapsed

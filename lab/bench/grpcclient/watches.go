@@ -14,7 +14,7 @@ import (
 
 const (
 	// A watch's window doubles between these whenever it has read a whole one within a second.
-	firstWatchWindow, largestWatchWindow = 64 << 10, 4 << 20
+	firstWatchWindow, largestWatchWindow = 64 << 10, 2 << 20
 	// messageChanges is a node's limit.
 	messageChanges = 100
 )
