@@ -10,8 +10,7 @@ import (
 
 // crowdedPoller has no threads, so its pace stays as it is set.
 func crowdedPoller(gap time.Duration) *Poller {
-	began := time.Now()
-	p := &Poller{now: func() time.Duration { return time.Since(began) }}
+	p := &Poller{born: time.Now()}
 	p.pace.gap.Store(int64(gap))
 	p.pace.crowded.Store(true)
 	return p
