@@ -16,6 +16,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 ## Decisions
 
 - [A named watch's cursor moves only when its consumer acknowledges a batch](acknowledged-batches.md)
+- [Two followers take over without waiting for the epoch store](agreed-takeover.md)
 - [Amended promises](amended-promises.md)
 - [Appends without allocations](appends-without-allocations.md)
 - [A cluster deletes from the archive only what it has uploaded since it last started](archive-eras.md)
@@ -124,12 +125,13 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The simulator](simulator.md)
 - [Socket threads around a protocol thread](socket-threads.md)
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
+- [A far zone is the standby, and says how far behind it is](standby.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 - [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
 - [Storage: one log, an index beside each file, one cure for damage](storage.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
-- [Shortening a takeover, and why it still waits for Raft](takeover.md)
+- [Shortening a takeover that waits for Raft](takeover.md)
 - [Ten times Harborline](ten-times-harborline.md)
 - [Appends go first in a failover, and hedges are there when they are needed](the-clients-rush.md)
 - [What the Go clients cost in the bench, and why their calm waits were long](the-go-clients-cost.md)

@@ -28,4 +28,11 @@ Members' addresses come with each mark. A client uses them only if its node's ow
 
 ## Figures
 
-See [the batches' entry](grpc-batches.md#figures), whose runs had both.
+One process made 200 appends a second to three nodes on three cores, and its own node was frozen three times. These are the longest waits, in ms.
+
+| | 081193fc's package | with a standby |
+| --- | --- | --- |
+| Node.js | 534, 456, 551 | 73, 31, 37 |
+| Python | 442, 550, 527 | 151, 34, 37 |
+
+[The batches' entry](grpc-batches.md#figures) has the waits under load. In the review's test of spreading, 30 clients were 23, 7 and 0 after the restarts, and 11, 9, 8 and 2 when a fourth node had just passed that test.

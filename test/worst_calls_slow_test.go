@@ -148,16 +148,17 @@ func (c secureCluster) heapUnder(token string, kind *calls.Call, request proto.M
 // keepCalling repeats a call whenever it ends, and reads no answer before that. It makes a watch only once.
 func keepCalling(ctx context.Context, conn *grpc.ClientConn, kind *calls.Call, request proto.Message, sent func()) {
 	isPipeline := kind.Unary == nil && kind.Stream == nil
+	watches := kind.Stream != nil || kind.Method == api.Tideline_WatchPipeline_FullMethodName
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: isPipeline, ServerStreams: kind.Unary == nil}, kind.Method)
 		if err != nil {
 			continue
 		}
 		err = call.SendMsg(request)
-		for sent(); isPipeline && err == nil; {
+		for sent(); isPipeline && !watches && err == nil; {
 			err = call.SendMsg(request)
 		}
-		if kind.Stream != nil {
+		if watches {
 			<-ctx.Done()
 		}
 		for call.RecvMsg(new(emptypb.Empty)) == nil && isPipeline { // Most are refused.

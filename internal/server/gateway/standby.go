@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -59,6 +60,13 @@ func (g *Gateway) Standby(stream api.Tideline_StandbyServer) error {
 	if err != nil {
 		return err
 	}
+	// gRPC would keep whatever else the caller sent, uncharged.
+	more := make(chan struct{})
+	go func() {
+		if _, err := stream.Recv(); err != io.EOF {
+			close(more)
+		}
+	}()
 	isMember, err := g.isOtherMember(stream.Context(), r.Node)
 	if err != nil {
 		return toStatus(err)
@@ -76,6 +84,8 @@ func (g *Gateway) Standby(stream api.Tideline_StandbyServer) error {
 	select {
 	case <-fallen:
 		return stream.Send(&api.StandbyResponse{TakeOver: true})
+	case <-more:
+		return toStatus(cmp.Or[error](stream.Context().Err(), badRequest("this call takes one request")))
 	case <-g.watching.Done():
 		return toStatus(errStopping)
 	case <-stream.Context().Done():
