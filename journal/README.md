@@ -55,6 +55,8 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A session in memory for each token](gateway.md)
 - [Long-lived goroutines pass through Go's scheduler, and nodes collect at random](go-scheduler.md)
 - [Recaps: a handled event comes again only if its member's lease has ended](group-recaps.md)
+- [Many watches on one gRPC call, and what a gRPC caller costs a node](grpc-batches.md)
+- [A standby tells a gRPC caller when to move, and callers spread by comparing two nodes](grpc-standby.md)
 - [A planned handover without waiting for the epoch store](handover.md)
 - [Waiting work goes to the successor, and one node tells each client](hedging-to-the-successor.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
