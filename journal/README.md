@@ -39,6 +39,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The node is cut at the session](cutting-the-node.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
+- [The protocol thread does a quarter less, and shares more of the rest](dividing-the-turn.md)
 - [After a loss, a shard refuses its older state and its locks until an operator speaks](doubt-after-a-loss.md)
 - [A node that is short of packets or CPU spaces its clients' packets](exchanges.md)
 - [Keeping the quick failover on at peak load](failing-over-at-peak.md)
@@ -54,6 +55,8 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A session in memory for each token](gateway.md)
 - [Long-lived goroutines pass through Go's scheduler, and nodes collect at random](go-scheduler.md)
 - [Recaps: a handled event comes again only if its member's lease has ended](group-recaps.md)
+- [Many watches on one gRPC call, and what a gRPC caller costs a node](grpc-batches.md)
+- [A standby tells a gRPC caller when to move, and callers spread by comparing two nodes](grpc-standby.md)
 - [A planned handover without waiting for the epoch store](handover.md)
 - [Waiting work goes to the successor, and one node tells each client](hedging-to-the-successor.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
@@ -121,6 +124,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node that is short of CPU works in larger batches](short-of-cpu.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
+- [Every epoch begins 30,011 offsets after the last one's end](skipping-between-epochs.md)
 - [Socket threads around a protocol thread](socket-threads.md)
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [A far zone is the standby, and says how far behind it is](standby.md)

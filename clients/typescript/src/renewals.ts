@@ -1,8 +1,8 @@
 import type { Cluster } from "./cluster.js";
-import { type Connection, prepare } from "./connection.js";
+import { type Connection, historyIn, prepare } from "./connection.js";
 import { fromCode, hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { LeaseRequest, Outcomes } from "./generated/tideline.js";
-import { Twin } from "./twin.js";
+import { Keeper } from "./keeper.js";
 import { Condition, now, pause, RETRY_PAUSE } from "./waiting.js";
 
 /** A node's limits on a batch, and on its time. */
@@ -32,11 +32,17 @@ export class Renewal {
   ) {}
 }
 
+/** Set for the client of the thread that renews another's leases. */
+export interface Principal {
+  mayRenew(lease: Renewal): boolean;
+  hasRenewed(lease: Renewal): void;
+}
+
 /**
  * Renews all of a client's leases, in batches.
  *
  * A lease is renewed at the client's node after a third of its TTL. If that fails, or has no answer for a sixth,
- * further tries go to the twin and the client's node in turn. Each try runs on for half the TTL, and any answer
+ * further tries go to the standby and the client's node in turn. Each try runs on for half the TTL, and any answer
  * counts. So however long an outage lasts, a lease has about four tries under way at most, and no timer of its own.
  *
  * First tries go by RenewMany, which has only one answer. That waits for the slowest shard, so the node gets only
@@ -44,31 +50,53 @@ export class Renewal {
  */
 export class Renewals {
   readonly #cluster: Cluster;
-  readonly #twin: Twin;
   readonly #leases = new Set<Renewal>();
   readonly #woken = new Condition();
   #wakeAt = Infinity;
   /** The loop begins with the first lease. */
   #running = false;
 
-  constructor(cluster: Cluster) {
+  readonly #keeper?: Keeper;
+
+  constructor(
+    cluster: Cluster,
+    private readonly principal?: Principal,
+  ) {
     this.#cluster = cluster;
-    this.#twin = new Twin(cluster);
+    this.#keeper = principal ? undefined : new Keeper(cluster.config);
+  }
+
+  get hasLeases(): boolean {
+    return this.#leases.size > 0;
+  }
+
+  /** Follows a timer of the event loop, which has come so long after the last. */
+  noteTurn(ms: number): void {
+    this.#keeper?.noteTurn(ms, historyIn(this.#cluster.config.metadata));
+  }
+
+  /** Has a lease's renewals name a new revision. It then ends if a recovery undoes that. */
+  revise(lease: Renewal, revision: bigint): void {
+    lease.request.revision = revision;
+    if (this.#leases.has(lease)) this.#keeper?.note(lease);
   }
 
   add(lease: Renewal): void {
     const { closed } = this.#cluster;
     if (closed.aborted) return lease.end(closed.reason);
     this.#leases.add(lease);
+    this.#keeper?.note(lease);
     this.#schedule(lease, lease.renewed, lease.ttlMs / 3);
     if (this.#running) return;
     this.#running = true;
     closed.addEventListener("abort", () => this.#leases.forEach((each) => each.end(closed.reason)));
-    void Promise.allSettled([this.#run(), this.#twin.keep()]); // Both throw once the client is closed.
+    closed.addEventListener("abort", () => this.#keeper?.close());
+    this.#run().catch(() => undefined); // It throws once the client is closed.
   }
 
   remove(lease: Renewal): void {
     this.#leases.delete(lease);
+    this.#keeper?.remove(lease);
   }
 
   #schedule(lease: Renewal, start: number, ms: number): void {
@@ -85,9 +113,9 @@ export class Renewals {
     for (;;) {
       this.#wakeAt = Infinity;
       for (const { due } of this.#leases) this.#wakeAt = Math.min(this.#wakeAt, due);
-      const own = this.#cluster.node ?? this.#twin.connection;
+      const own = this.#cluster.node ?? this.#cluster.standby.connection;
       if (this.#wakeAt > now()) await this.#woken.wait(this.#wakeAt - now(), closed);
-      else if (own) this.#sendReady(own, this.#twin.connection ?? own);
+      else if (own) this.#sendReady(own, this.#cluster.standby.connection ?? own);
       else await pause(RETRY_PAUSE, closed);
     }
   }
@@ -99,8 +127,12 @@ export class Renewals {
     const toTwin: Renewal[] = [];
     for (const lease of this.#leases) {
       if (lease.ready > sent) continue;
+      if (this.principal?.mayRenew(lease) === false) {
+        this.#schedule(lease, sent, RETRY_PAUSE);
+        continue;
+      }
       const unanswered = lease.sent > lease.renewed;
-      if (unanswered && lease.way === this.#twin.connection) this.#twin.doubt();
+      if (unanswered && lease.way === this.#cluster.standby.connection) this.#cluster.standby.doubt();
       lease.way = unanswered && lease.way !== twin ? twin : own;
       lease.sent = sent;
       this.#schedule(lease, sent, lease.ttlMs / 6);
@@ -145,6 +177,7 @@ export class Renewals {
   #succeed(lease: Renewal, sent: number): void {
     lease.renewed = Math.max(lease.renewed, sent);
     lease.backoff = RETRY_PAUSE;
+    this.principal?.hasRenewed(lease);
     // A late answer brings no try forward.
     if (sent === lease.sent || sent + lease.ttlMs / 3 > lease.due) this.#schedule(lease, sent, lease.ttlMs / 3);
   }
