@@ -82,7 +82,7 @@ func TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders(t *testing.T)
 	entries, gaps := s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "everywhere", "dropped", "after")
 	kept := entries[1]
-	s.expect(gaps == 1 && kept.Offset < lost.Offset && kept.Epoch < lost.Epoch, "%v is kept, %v is lost, and %d losses follow", kept, lost, gaps)
+	s.expect(gaps == 1 && kept.Offset == lost.Offset%shardmap.EpochSkip && kept.Epoch < lost.Epoch, "%v is kept, %v is lost, and %d losses follow", kept, lost, gaps)
 	s.expectList(w.Events(), "lost", "after")
 	sure, _ := s.readPastLosses(orders, false)
 	s.expectList(payloads(sure), "everywhere", "after")

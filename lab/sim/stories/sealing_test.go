@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -176,9 +175,10 @@ func TestRecordsPastTheEndAreNeverRead(t *testing.T) {
 	writer.Crash()
 	held.Discard()
 	offset := s.client.Append(orders, "kept").Must().Response.Offset
-	s.expect(offset == shardmap.EpochSkip, "the next epoch began at %d", offset)
+	s.untilClosed(epoch)
+	s.expect(offset == uint64(s.Map().Shards[0].Open().Skipped), "the next epoch began at %d", offset)
 
-	// The old writer comes back with a record among the skipped offsets, and writes again.
+	// The old writer comes back with a record past the end, and writes again.
 	s.end("kept")
 	s.expect(s.Writer(0) == writer && s.tail(writer, epoch) == 1, "the dropped record is not on the writer's disk")
 }

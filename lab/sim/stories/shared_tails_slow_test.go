@@ -53,7 +53,7 @@ func TestASharedTailOutlastsASecondFaultAtAnyStep(t *testing.T) {
 
 // The epoch closes without the record that one follower has shared, so the next begins at that record's offset.
 func TestASharedTailOfAClosedEpochChangesNothing(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutSkips(sim.Config{}))
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 	writer.StallDisk()

@@ -67,6 +67,9 @@ func newStory(t *testing.T, config sim.Config) *story {
 		config.Trace = t.Output()
 	}
 	config.NoProofs = strings.HasPrefix(t.Name(), "TestWithoutProofs/")
+	if strings.HasPrefix(t.Name(), "TestWithoutSkips/") {
+		config = withoutSkips(config)
+	}
 	s := &story{Cluster: sim.New(t, config), t: t}
 	if !config.Unfounded {
 		s.client = s.NewClient()
