@@ -12,6 +12,7 @@
 //	checkpoint  how long nodes pause to save, restore and send the largest checkpoint
 //	groups      a consumer group's deliveries beside watchers', while members leave and die
 //	archive     what archiving costs, and cold reads and a refill once the disks have given the records up
+//	timers      what a million pending timers cost, how late others fire, and the waits while the million do
 package main
 
 import (
@@ -38,6 +39,8 @@ var (
 	dayDir       = flag.String("keep", "", "for day, a directory to keep the fixture in, and to use again")
 	closedEpochs = flag.Int("epochs", 3400, "for epochs, how many closed ones each shard has")
 	workloadFile = flag.String("workload", "workloads/limits/big-map.json", "for epochs, the load and its events")
+	crowd        = flag.Int("crowd", 1_000_000, "for timers, how many are pending")
+	crowdDue     = flag.Duration("crowd-due", 85*time.Second, "for timers, how long after the first is set they fall due")
 	firstPort    = flag.Int("port", 7450, "for day, epochs and checkpoint, the first of six free ports")
 )
 
@@ -45,6 +48,7 @@ const startTimeout = 2 * time.Minute
 
 var measurements = map[string]func(context.Context) error{
 	"lone": lone, "callers": callers, "operations": operations, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint, "groups": groups, "archive": archive,
+	"timers": timers,
 }
 
 func main() {
@@ -52,7 +56,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, callers, operations, idle, churn, history, day, epochs, checkpoint, groups, archive")
+		log.Fatal("name one of: lone, callers, operations, idle, churn, history, day, epochs, checkpoint, groups, archive, timers")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
