@@ -65,7 +65,9 @@ func TestTimersOnTheCommandLine(t *testing.T) {
 	for _, when := range [][]string{nil, {"--at", "2h"}, {"--at", "2999-01-01"}, {"--after", "-1s"}, {"--after", "1s", "--at", "2999-01-01T00:00:00Z"}} {
 		c.start(append([]string{"timer", "set", "orders/1", "x"}, when...)...).finish(2)
 	}
-	c.run("delete", "orders/1")
+	c.run("timer", "set", "orders/2", "no-events", "--after", "1h")
+	c.start("delete", "--prefix", "orders/").fails("the 2 streams")
+	c.run("delete", "--prefix", "orders/", "--yes")
 	if left := c.says("timer", "list"); left != "" {
 		t.Errorf("after the deletion there is %s", left)
 	}

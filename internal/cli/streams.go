@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -104,8 +105,8 @@ func newDeleteCommand() *cobra.Command {
 	cmd := clientCommand(&cobra.Command{
 		Use:   "delete (STREAM | --prefix P) [--yes]",
 		Short: "Delete a stream, or all with a prefix",
-		Long: `Delete a stream with all its events. Its name then counts as new.
---prefix deletes the streams that it lists, one by one. Without --yes it only counts them.
+		Long: `Delete a stream with all its events and timers. Its name then counts as new.
+--prefix deletes the streams that have either, one by one. Without --yes it only counts them.
 
 ` + purgeHelp,
 		Example: "  tideline delete orders/17\n  tideline delete --prefix scratch/ --yes",
@@ -152,11 +153,33 @@ func (d *deleteCommand) run(ctx context.Context, in invocation) error {
 	}
 	deleting, listing := errgroup.WithContext(ctx)
 	deleting.SetLimit(deletesAtOnce)
-	err := eachStream(listing, in.client, d.prefix, func(s client.Stream) error {
-		deleting.Go(func() error { return remove(ctx, s.Name) })
+	err := eachToDelete(listing, in.client, d.prefix, func(stream string) error {
+		deleting.Go(func() error { return remove(ctx, stream) })
 		return listing.Err()
 	})
 	return cmp.Or(deleting.Wait(), err)
+}
+
+// eachToDelete visits once each stream under a prefix that has an event or a timer. Timers
+// come first, since one that fires in between would otherwise be in neither listing.
+func eachToDelete(ctx context.Context, c *client.Client, prefix string, visit func(stream string) error) error {
+	timed := map[string]bool{}
+	err := eachTimer(ctx, c, client.TimerQuery{Prefix: prefix}, func(t client.Timer) error {
+		if timed[t.Stream] {
+			return nil
+		}
+		timed[t.Stream] = true
+		return visit(t.Stream)
+	})
+	if err != nil && (len(timed) > 0 || !errors.Is(err, client.ErrInvalid)) { // Nodes of 0.4.0 know no timers.
+		return err
+	}
+	return eachStream(ctx, c, prefix, func(s client.Stream) error {
+		if timed[s.Name] {
+			return nil
+		}
+		return visit(s.Name)
+	})
 }
 
 // warnIfAbsent keeps a wrong name from passing for an erasure. A deletion may be repeated, so only a name that
@@ -175,7 +198,7 @@ func warnIfAbsent(ctx context.Context, in invocation, stream string) error {
 // count fails with what --yes would delete, unless that is nothing.
 func (d *deleteCommand) count(ctx context.Context, in invocation) error {
 	streams, note := 0, in.out.pacedNotes()
-	err := eachStream(ctx, in.client, d.prefix, func(client.Stream) error {
+	err := eachToDelete(ctx, in.client, d.prefix, func(string) error {
 		streams++
 		note("counted %d streams so far", streams)
 		return nil

@@ -42,8 +42,10 @@ func TestATimerWhoseCancellationWasLostWaitsForTheOperator(t *testing.T) {
 }
 
 func TestAnUnsureEndLeavesItsTimerPending(t *testing.T) {
+	cancellation := sim.TimerCancellation(orders, "t")
+	cancellation.Relayed, cancellation.MaxRevision = true, new(uint64(1)) // Its caller has seen the setting.
 	for name, end := range map[string]*api.Write{
-		"a cancellation": sim.TimerCancellation(orders, "t"),
+		"a cancellation": cancellation,
 		"a deletion":     {Name: orders, Command: &api.Command{Operation: api.OpDeleteStream}},
 		"its event":      nil,
 	} {

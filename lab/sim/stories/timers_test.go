@@ -355,10 +355,11 @@ func TestACrowdOfTimersDelaysNoAppendOrRenewal(t *testing.T) {
 	set := len(s.Log(0))
 	s.until(func() bool { return len(s.Log(0)) > set })
 	for range 20 {
-		began, before := s.Now(), len(s.Log(0))
+		began := s.Now()
 		s.client.Append(orders, s.client.Unique()).Must()
 		s.client.Renew(lease).Must()
-		s.expect(s.Now()-began < 20*time.Millisecond && len(s.Log(0))-before < 1000, "they took %v, behind %d records", s.Now()-began, len(s.Log(0))-before)
+		s.expect(s.Now()-began < 20*time.Millisecond && len(s.Log(0))-set < 1000, "they took %v, behind %d records", s.Now()-began, len(s.Log(0))-set)
+		set = len(s.Log(0))
 	}
 	s.Run(time.Second)
 	s.expect(len(s.fired("crowd/")) == crowd, "%d have fired", len(s.fired("crowd/")))
