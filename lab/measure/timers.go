@@ -100,7 +100,7 @@ func (r *rig) steadyTimers(ctx context.Context) error {
 		return err
 	}
 	defer watcher.Close()
-	var late []time.Duration
+	var late, dated []time.Duration
 	watching, ctx := errgroup.WithContext(ctx)
 	watching.Go(func() error {
 		for len(late) < perSecond*seconds {
@@ -110,19 +110,23 @@ func (r *rig) steadyTimers(ctx context.Context) error {
 			}
 			if due, err := strconv.ParseInt(strings.TrimSpace(string(e.Data)), 10, 64); err == nil {
 				late = append(late, time.Since(time.UnixMilli(due)).Round(time.Microsecond))
+				dated = append(dated, e.Time.Sub(time.UnixMilli(due)))
 			}
 		}
 		return nil
 	})
 	first := time.Now().Add(lead)
 	watching.Go(func() error {
-		return r.setTimers(ctx, "steady/", perSecond*seconds, func(i int) time.Time { return first.Add(time.Duration(i) * time.Second / perSecond) })
+		err := r.setTimers(ctx, "steady/", perSecond*seconds, func(i int) time.Time { return first.Add(time.Duration(i) * time.Second / perSecond) })
+		log.Printf("setting the steady ones took %v", (time.Since(first) + lead).Round(time.Millisecond))
+		return err
 	})
 	if err := watching.Wait(); err != nil {
 		return err
 	}
 	printWaits(fmt.Sprintf("%d timers a second, from their time to a watcher", perSecond), late)
 	log.Printf("the least of those is %v", late[0])
+	printWaits("from their time to that of their event", dated)
 	return nil
 }
 
