@@ -46,8 +46,11 @@ func timers(ctx context.Context) error {
 	if err := r.setTimers(ctx, "crowd/", *crowd, func(int) time.Time { return due }); err != nil {
 		return err
 	}
-	log.Printf("set %d timers at %.0f a second", *crowd, float64(*crowd)/time.Since(began).Seconds())
-	time.Sleep(calm)
+	log.Printf("set %d timers at %.0f a second, and a node takes %d MB", *crowd, float64(*crowd)/time.Since(began).Seconds(), r.cluster.Usage().RSS/nodes/1e6)
+	if err := r.restart(ctx, r.cluster.Nodes()...); err != nil { // A node keeps the memory that the garbage of that burst took.
+		return err
+	}
+	time.Sleep(calm / 2)
 	before := r.checkpoints()
 	for range 3 {
 		if err := beside("with the crowd pending", wait(calm)); err != nil {

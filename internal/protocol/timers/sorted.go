@@ -22,6 +22,17 @@ type sortedSet struct {
 type page struct {
 	data   []byte
 	shared bool
+	// low is above the items of the pages before, and not above this one's. It is short, so a search finds it in the cache.
+	low string
+}
+
+// lowBetween returns the shortest string that is above one item, and not above the next.
+func lowBetween[Next string | []byte](item []byte, next Next) string {
+	n := 0
+	for n < len(item) && item[n] == next[n] {
+		n++
+	}
+	return string(next[:n+1])
 }
 
 // cut returns the first item of a page's data, and the rest.
@@ -33,10 +44,7 @@ func cut(data []byte) (item, rest []byte) {
 
 // seek returns the page in which an item belongs, and where the first that is not below it begins there. There must be a page.
 func (s *sortedSet) seek(item string) (i, at int) {
-	i = sort.Search(len(s.pages)-1, func(i int) bool {
-		first, _ := cut(s.pages[i+1].data)
-		return string(first) > item
-	})
+	i = sort.Search(len(s.pages)-1, func(i int) bool { return s.pages[i+1].low > item })
 	data := s.pages[i].data
 	for at < len(data) {
 		other, rest := cut(data[at:])
@@ -75,7 +83,7 @@ func (s *sortedSet) add(item string) {
 	i, at := s.makeRoom(item, size)
 	p := &s.pages[i]
 	if p.shared || len(p.data)+size > cap(p.data) {
-		*p = newPage(p.data, size)
+		p.own(size)
 	}
 	p.data = p.data[:len(p.data)+size]
 	copy(p.data[at+size:], p.data[at:])
@@ -94,7 +102,11 @@ func (s *sortedSet) makeRoom(item string, size int) (i, at int) {
 	switch used := len(s.pages[i].data); {
 	case used+size <= pageBytes:
 	case i == len(s.pages)-1 && at == used: // Items that come in order would leave every page half empty.
-		s.pages = append(s.pages, page{})
+		last, rest := cut(s.pages[i].data)
+		for len(rest) > 0 {
+			last, rest = cut(rest)
+		}
+		s.pages = append(s.pages, page{low: lowBetween(last, item)})
 		return i + 1, 0
 	case s.split(i):
 		return s.seek(item)
@@ -102,28 +114,30 @@ func (s *sortedSet) makeRoom(item string, size int) (i, at int) {
 	return i, at
 }
 
-// newPage returns one with a copy of some data, and room for so many more bytes. It has at least pageBytes,
+// own gives a page memory of its own, with room for so many more bytes. It has at least pageBytes,
 // since pages that grew by steps left more garbage than this wastes.
-func newPage(data []byte, more int) page {
-	return page{data: append(make([]byte, 0, max(len(data)+more, pageBytes)), data...)}
+func (p *page) own(more int) {
+	p.data = append(make([]byte, 0, max(len(p.data)+more, pageBytes)), p.data...)
+	p.shared = false
 }
 
 // split divides a page near its middle, and reports whether it has. One with a single item stays.
 func (s *sortedSet) split(i int) bool {
 	data := s.pages[i].data
-	at := 0
-	for at < len(data)/2 {
-		_, rest := cut(data[at:])
-		if len(rest) == 0 {
-			break
-		}
-		at = len(data) - len(rest)
+	last, rest := cut(data)
+	if len(rest) == 0 {
+		return false
 	}
-	if at > 0 {
-		s.pages[i].data = data[:at]
-		s.pages = slices.Insert(s.pages, i+1, newPage(data[at:], 0))
+	next, after := cut(rest)
+	for len(rest) > len(data)/2 && len(after) > 0 {
+		last, rest = next, after
+		next, after = cut(rest)
 	}
-	return at > 0
+	upper := page{data: rest, low: lowBetween(last, next)}
+	upper.own(0)
+	s.pages[i].data = data[:len(data)-len(rest)]
+	s.pages = slices.Insert(s.pages, i+1, upper)
+	return true
 }
 
 // remove takes an item that the set has.
@@ -131,7 +145,7 @@ func (s *sortedSet) remove(item string) {
 	i, at := s.seek(item)
 	p := &s.pages[i]
 	if p.shared || cap(p.data) > max(pageBytes, 4*len(p.data)) {
-		*p = newPage(p.data, 0)
+		p.own(0)
 	}
 	found, rest := cut(p.data[at:])
 	if string(found) != item {
