@@ -112,8 +112,7 @@
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
-// To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
-// if its pulse comes first. Do that only at a node that has kept you for 10 s.
+// To move sooner, keep a call of Standby at another node, and go there when it says take_over.
 // If you may read more slowly than the pulse comes, outcomes would wait behind it. So give your
 // pipeline the metadata "tideline-quiet": it then leaves out the messages that say nothing new.
 // Take the pulse from an idle pipeline on the same connection, and ignore that one's cut_off.
@@ -302,7 +301,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type AppendRequest struct {
@@ -1066,6 +1065,11 @@ type Outcomes struct {
 	// The node's own address, set in a pipeline's first message. By it, a caller behind one address can
 	// tell whether two connections have reached the same node. Release 0.4.0 leaves it empty.
 	Node string `protobuf:"bytes,190,opt,name=node,proto3" json:"node,omitempty"`
+	// The address of each member, set with each mark. Behind a balancer you may be unable to reach them.
+	Members []string `protobuf:"bytes,191,rep,name=members,proto3" json:"members,omitempty"`
+	// Set now and then, on one AppendPipeline at a time: how many of those the node has. To spread the load,
+	// give it to Standby at some other node, and move there if the first answer says take_over.
+	Callers uint32 `protobuf:"varint,192,opt,name=callers,proto3" json:"callers,omitempty"`
 	// Unless it is 0, the node is short of packets or CPU. After a message of appends that is under 16 KiB,
 	// wait so many microseconds before the next, and send together what has gathered. Outcomes may wait as long for each other.
 	SpacingUs     uint32 `protobuf:"varint,50,opt,name=spacing_us,json=spacingUs,proto3" json:"spacing_us,omitempty"`
@@ -1150,6 +1154,20 @@ func (x *Outcomes) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Outcomes) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Outcomes) GetCallers() uint32 {
+	if x != nil {
+		return x.Callers
+	}
+	return 0
 }
 
 func (x *Outcomes) GetSpacingUs() uint32 {
@@ -1890,6 +1908,196 @@ func (x *DeleteStreamRequest) GetForce() bool {
 	return false
 }
 
+type WatchManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 100. One for a watch that has ended is ignored.
+	Changes       []*WatchManyRequest_Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyRequest) Reset() {
+	*x = WatchManyRequest{}
+	mi := &file_api_tideline_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyRequest) ProtoMessage() {}
+
+func (x *WatchManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyRequest.ProtoReflect.Descriptor instead.
+func (*WatchManyRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WatchManyRequest) GetChanges() []*WatchManyRequest_Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type WatchManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A watch has one at most.
+	Parts         []*WatchManyResponse_Part `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyResponse) Reset() {
+	*x = WatchManyResponse{}
+	mi := &file_api_tideline_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyResponse) ProtoMessage() {}
+
+func (x *WatchManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyResponse.ProtoReflect.Descriptor instead.
+func (*WatchManyResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WatchManyResponse) GetParts() []*WatchManyResponse_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type StandbyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that you use, as in Outcomes.node.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// From that node's Outcomes, or 0.
+	Callers       uint32 `protobuf:"varint,2,opt,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyRequest) Reset() {
+	*x = StandbyRequest{}
+	mi := &file_api_tideline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyRequest) ProtoMessage() {}
+
+func (x *StandbyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyRequest.ProtoReflect.Descriptor instead.
+func (*StandbyRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StandbyRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *StandbyRequest) GetCallers() uint32 {
+	if x != nil {
+		return x.Callers
+	}
+	return 0
+}
+
+type StandbyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Move your work here. In the first answer it says that this node has far fewer callers. In a later one it says
+	// that your node has fallen silent since you called, both for this node and for another.
+	TakeOver      bool `protobuf:"varint,1,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyResponse) Reset() {
+	*x = StandbyResponse{}
+	mi := &file_api_tideline_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyResponse) ProtoMessage() {}
+
+func (x *StandbyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyResponse.ProtoReflect.Descriptor instead.
+func (*StandbyResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StandbyResponse) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
 type SetTimerRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1918,7 +2126,7 @@ type SetTimerRequest struct {
 
 func (x *SetTimerRequest) Reset() {
 	*x = SetTimerRequest{}
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2138,7 @@ func (x *SetTimerRequest) String() string {
 func (*SetTimerRequest) ProtoMessage() {}
 
 func (x *SetTimerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2151,7 @@ func (x *SetTimerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimerRequest.ProtoReflect.Descriptor instead.
 func (*SetTimerRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetTimerRequest) GetStream() string {
@@ -2060,7 +2268,7 @@ type CancelTimerRequest struct {
 
 func (x *CancelTimerRequest) Reset() {
 	*x = CancelTimerRequest{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2280,7 @@ func (x *CancelTimerRequest) String() string {
 func (*CancelTimerRequest) ProtoMessage() {}
 
 func (x *CancelTimerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2293,7 @@ func (x *CancelTimerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTimerRequest.ProtoReflect.Descriptor instead.
 func (*CancelTimerRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelTimerRequest) GetStream() string {
@@ -2151,7 +2359,7 @@ type ListTimersRequest struct {
 
 func (x *ListTimersRequest) Reset() {
 	*x = ListTimersRequest{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2371,7 @@ func (x *ListTimersRequest) String() string {
 func (*ListTimersRequest) ProtoMessage() {}
 
 func (x *ListTimersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2384,7 @@ func (x *ListTimersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTimersRequest.ProtoReflect.Descriptor instead.
 func (*ListTimersRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTimersRequest) GetSource() isListTimersRequest_Source {
@@ -2254,7 +2462,7 @@ type ListTimersResponse struct {
 
 func (x *ListTimersResponse) Reset() {
 	*x = ListTimersResponse{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2474,7 @@ func (x *ListTimersResponse) String() string {
 func (*ListTimersResponse) ProtoMessage() {}
 
 func (x *ListTimersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2487,7 @@ func (x *ListTimersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTimersResponse.ProtoReflect.Descriptor instead.
 func (*ListTimersResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTimersResponse) GetTimers() []*Timer {
@@ -2315,7 +2523,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2535,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2548,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Timer) GetStream() string {
@@ -2435,7 +2643,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2655,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2668,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchRequest) GetSource() isWatchRequest_Source {
@@ -2644,7 +2852,7 @@ type Subset struct {
 
 func (x *Subset) Reset() {
 	*x = Subset{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2864,7 @@ func (x *Subset) String() string {
 func (*Subset) ProtoMessage() {}
 
 func (x *Subset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2877,7 @@ func (x *Subset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subset.ProtoReflect.Descriptor instead.
 func (*Subset) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Subset) GetKey() string {
@@ -2739,7 +2947,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2959,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2972,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -2954,7 +3162,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3174,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3187,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Registration) GetService() string {
@@ -3103,7 +3311,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3323,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3336,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -3191,7 +3399,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3411,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3424,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -3249,7 +3457,7 @@ type DrainInstanceRequest struct {
 
 func (x *DrainInstanceRequest) Reset() {
 	*x = DrainInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3469,7 @@ func (x *DrainInstanceRequest) String() string {
 func (*DrainInstanceRequest) ProtoMessage() {}
 
 func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3482,7 @@ func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainInstanceRequest.ProtoReflect.Descriptor instead.
 func (*DrainInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainInstanceRequest) GetService() string {
@@ -3326,7 +3534,7 @@ type EvictInstanceRequest struct {
 
 func (x *EvictInstanceRequest) Reset() {
 	*x = EvictInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3546,7 @@ func (x *EvictInstanceRequest) String() string {
 func (*EvictInstanceRequest) ProtoMessage() {}
 
 func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3559,7 @@ func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictInstanceRequest.ProtoReflect.Descriptor instead.
 func (*EvictInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EvictInstanceRequest) GetService() string {
@@ -3396,7 +3604,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3616,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3629,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -3460,7 +3668,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3680,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3693,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 type RenewManyRequest struct {
@@ -3500,7 +3708,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3720,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3733,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -3555,7 +3763,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3775,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3788,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -3627,7 +3835,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3847,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3860,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -3763,7 +3971,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3983,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3996,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -3869,7 +4077,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4089,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4102,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -3955,7 +4163,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4175,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4188,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -4004,7 +4212,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4224,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4237,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -4063,7 +4271,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4283,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4296,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -4137,7 +4345,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4357,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4370,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4303,7 +4511,7 @@ type ZoneSummary struct {
 
 func (x *ZoneSummary) Reset() {
 	*x = ZoneSummary{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4523,7 @@ func (x *ZoneSummary) String() string {
 func (*ZoneSummary) ProtoMessage() {}
 
 func (x *ZoneSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4536,7 @@ func (x *ZoneSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneSummary.ProtoReflect.Descriptor instead.
 func (*ZoneSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ZoneSummary) GetName() string {
@@ -4358,7 +4566,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4578,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4591,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Problem) GetKind() string {
@@ -4419,7 +4627,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4639,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4652,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HotStream) GetStream() string {
@@ -4482,7 +4690,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4702,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4715,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4567,7 +4775,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4787,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4800,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4666,7 +4874,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4886,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4899,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4788,7 +4996,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +5008,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +5021,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -5040,7 +5248,7 @@ type TimerCounts struct {
 
 func (x *TimerCounts) Reset() {
 	*x = TimerCounts{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5260,7 @@ func (x *TimerCounts) String() string {
 func (*TimerCounts) ProtoMessage() {}
 
 func (x *TimerCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5273,7 @@ func (x *TimerCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerCounts.ProtoReflect.Descriptor instead.
 func (*TimerCounts) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TimerCounts) GetPending() uint64 {
@@ -5107,7 +5315,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5327,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5340,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -5161,7 +5369,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5381,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5394,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -5326,7 +5534,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5338,7 +5546,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5351,7 +5559,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Group) GetGroup() string {
@@ -5404,7 +5612,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5624,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5637,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 type ConsumeRequest struct {
@@ -5462,7 +5670,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5474,7 +5682,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5487,7 +5695,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -5600,7 +5808,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5612,7 +5820,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5625,7 +5833,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Batch) GetMember() string {
@@ -5708,7 +5916,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +5928,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5941,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5781,7 +5989,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5793,7 +6001,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5806,7 +6014,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5829,7 +6037,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5841,7 +6049,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5854,7 +6062,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -5907,7 +6115,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5919,7 +6127,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5932,7 +6140,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -5955,7 +6163,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6175,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6188,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -6041,7 +6249,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6261,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6274,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -6147,7 +6355,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6159,7 +6367,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6172,7 +6380,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -6226,7 +6434,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6238,7 +6446,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6251,7 +6459,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -6298,7 +6506,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6310,7 +6518,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6323,7 +6531,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -6351,7 +6559,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6571,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6584,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -6426,7 +6634,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6646,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6659,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -6484,7 +6692,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6496,7 +6704,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6509,7 +6717,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -6532,7 +6740,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6544,7 +6752,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6557,7 +6765,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -6597,7 +6805,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6609,7 +6817,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6622,7 +6830,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6716,7 +6924,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6728,7 +6936,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6741,7 +6949,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6788,7 +6996,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6800,7 +7008,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6813,7 +7021,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6834,7 +7042,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6846,7 +7054,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6859,7 +7067,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -6892,7 +7100,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6904,7 +7112,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6917,7 +7125,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Value) GetKey() string {
@@ -6964,7 +7172,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6976,7 +7184,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6989,7 +7197,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{76}
+	return file_api_tideline_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -7028,7 +7236,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7040,7 +7248,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7053,7 +7261,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{77}
+	return file_api_tideline_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -7176,7 +7384,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7188,7 +7396,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7201,7 +7409,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{78}
+	return file_api_tideline_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -7309,7 +7517,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7321,7 +7529,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7334,7 +7542,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{79}
+	return file_api_tideline_proto_rawDescGZIP(), []int{83}
 }
 
 type NamespacesRequest struct {
@@ -7347,7 +7555,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7359,7 +7567,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7372,7 +7580,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{80}
+	return file_api_tideline_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -7394,7 +7602,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7406,7 +7614,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7419,7 +7627,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{81}
+	return file_api_tideline_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -7466,7 +7674,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7478,7 +7686,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7491,7 +7699,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{82}
+	return file_api_tideline_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -7578,6 +7786,157 @@ func (x *ArchiveStatus) GetFinished() bool {
 	return false
 }
 
+type WatchManyRequest_Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// You choose it. It must differ from that of every other watch of the call.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Begins the watch. The time of this message counts as that of its call, as for as_of_ms.
+	Start *WatchRequest `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Adds to its credit, which begins at 0. It is sent events while that is above 0, and each takes off
+	// about its size in bytes. So begin with what you are willing to hold, and give back each cost once you have read those events.
+	Credit uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Ends the watch. Some of its events may still come.
+	Stop          bool `protobuf:"varint,4,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyRequest_Change) Reset() {
+	*x = WatchManyRequest_Change{}
+	mi := &file_api_tideline_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyRequest_Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyRequest_Change) ProtoMessage() {}
+
+func (x *WatchManyRequest_Change) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyRequest_Change.ProtoReflect.Descriptor instead.
+func (*WatchManyRequest_Change) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{20, 0}
+}
+
+func (x *WatchManyRequest_Change) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WatchManyRequest_Change) GetStart() *WatchRequest {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WatchManyRequest_Change) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *WatchManyRequest_Change) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+type WatchManyResponse_Part struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Events []*Event               `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// What these events have taken of the watch's credit.
+	Cost uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Unless it is 0, the watch has ended after these events, as a call of Watch would have with this gRPC code.
+	Code          uint32 `protobuf:"varint,4,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchManyResponse_Part) Reset() {
+	*x = WatchManyResponse_Part{}
+	mi := &file_api_tideline_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchManyResponse_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchManyResponse_Part) ProtoMessage() {}
+
+func (x *WatchManyResponse_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchManyResponse_Part.ProtoReflect.Descriptor instead.
+func (*WatchManyResponse_Part) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *WatchManyResponse_Part) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WatchManyResponse_Part) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *WatchManyResponse_Part) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *WatchManyResponse_Part) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *WatchManyResponse_Part) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -7592,7 +7951,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7604,7 +7963,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7617,7 +7976,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7668,7 +8027,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7680,7 +8039,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7693,7 +8052,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -7760,7 +8119,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[92]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7772,7 +8131,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[92]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7785,7 +8144,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -7835,7 +8194,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[93]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7847,7 +8206,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[93]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7860,7 +8219,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -7922,7 +8281,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[94]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7934,7 +8293,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[94]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7947,7 +8306,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -8055,7 +8414,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8067,7 +8426,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8080,7 +8439,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -8135,7 +8494,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8147,7 +8506,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8160,7 +8519,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -8237,7 +8596,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8249,7 +8608,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8262,7 +8621,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -8304,7 +8663,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8316,7 +8675,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8329,7 +8688,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -8362,7 +8721,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8374,7 +8733,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8387,7 +8746,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -8435,7 +8794,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[100]
+	mi := &file_api_tideline_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8447,7 +8806,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[100]
+	mi := &file_api_tideline_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8460,7 +8819,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -8542,7 +8901,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"\xf3\x01\n" +
+	"\b_sent_ms\"\xa9\x02\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12!\n" +
@@ -8550,7 +8909,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
 	"\acluster\x18Q \x01(\tR\acluster\x12\x17\n" +
 	"\aunix_ms\x18R \x01(\x03R\x06unixMs\x12\x13\n" +
-	"\x04node\x18\xbe\x01 \x01(\tR\x04node\x12\x1d\n" +
+	"\x04node\x18\xbe\x01 \x01(\tR\x04node\x12\x19\n" +
+	"\amembers\x18\xbf\x01 \x03(\tR\amembers\x12\x19\n" +
+	"\acallers\x18\xc0\x01 \x01(\rR\acallers\x12\x1d\n" +
 	"\n" +
 	"spacing_us\x182 \x01(\rR\tspacingUs\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
@@ -8608,7 +8969,27 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\x9d\x03\n" +
+	"\x05_seen\"\xc9\x01\n" +
+	"\x10WatchManyRequest\x12>\n" +
+	"\achanges\x18\x01 \x03(\v2$.tideline.v1.WatchManyRequest.ChangeR\achanges\x1au\n" +
+	"\x06Change\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x05start\x18\x02 \x01(\v2\x19.tideline.v1.WatchRequestR\x05start\x12\x16\n" +
+	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x12\n" +
+	"\x04stop\x18\x04 \x01(\bR\x04stop\"\xd5\x01\n" +
+	"\x11WatchManyResponse\x129\n" +
+	"\x05parts\x18\x01 \x03(\v2#.tideline.v1.WatchManyResponse.PartR\x05parts\x1a\x84\x01\n" +
+	"\x04Part\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
+	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\rR\x04cost\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\">\n" +
+	"\x0eStandbyRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\acallers\x18\x02 \x01(\rR\acallers\".\n" +
+	"\x0fStandbyResponse\x12\x1b\n" +
+	"\ttake_over\x18\x01 \x01(\bR\btakeOver\"\x9d\x03\n" +
 	"\x0fSetTimerRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x15\n" +
@@ -9226,7 +9607,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\xe0\x1a\n" +
+	"\x04TRIM\x10\x022\xfe\x1b\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -9236,7 +9617,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"TrimStream\x12\x1e.tideline.v1.TrimStreamRequest\x1a\x1a.tideline.v1.WriteResponse\x12L\n" +
 	"\fDeleteStream\x12 .tideline.v1.DeleteStreamRequest\x1a\x1a.tideline.v1.WriteResponse\x128\n" +
-	"\x05Watch\x12\x19.tideline.v1.WatchRequest\x1a\x12.tideline.v1.Event0\x01\x12G\n" +
+	"\x05Watch\x12\x19.tideline.v1.WatchRequest\x1a\x12.tideline.v1.Event0\x01\x12R\n" +
+	"\rWatchPipeline\x12\x1d.tideline.v1.WatchManyRequest\x1a\x1e.tideline.v1.WatchManyResponse(\x010\x01\x12H\n" +
+	"\aStandby\x12\x1b.tideline.v1.StandbyRequest\x1a\x1c.tideline.v1.StandbyResponse(\x010\x01\x12G\n" +
 	"\bRegister\x12\x1c.tideline.v1.RegisterRequest\x1a\x1d.tideline.v1.RegisterResponse\x12>\n" +
 	"\x05Renew\x12\x19.tideline.v1.LeaseRequest\x1a\x1a.tideline.v1.RenewResponse\x12A\n" +
 	"\tRenewMany\x12\x1d.tideline.v1.RenewManyRequest\x1a\x15.tideline.v1.Outcomes\x12I\n" +
@@ -9301,7 +9684,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -9325,263 +9708,277 @@ var file_api_tideline_proto_goTypes = []any{
 	(*StreamInfo)(nil),                  // 19: tideline.v1.StreamInfo
 	(*TrimStreamRequest)(nil),           // 20: tideline.v1.TrimStreamRequest
 	(*DeleteStreamRequest)(nil),         // 21: tideline.v1.DeleteStreamRequest
-	(*SetTimerRequest)(nil),             // 22: tideline.v1.SetTimerRequest
-	(*CancelTimerRequest)(nil),          // 23: tideline.v1.CancelTimerRequest
-	(*ListTimersRequest)(nil),           // 24: tideline.v1.ListTimersRequest
-	(*ListTimersResponse)(nil),          // 25: tideline.v1.ListTimersResponse
-	(*Timer)(nil),                       // 26: tideline.v1.Timer
-	(*WatchRequest)(nil),                // 27: tideline.v1.WatchRequest
-	(*Subset)(nil),                      // 28: tideline.v1.Subset
-	(*Event)(nil),                       // 29: tideline.v1.Event
-	(*Registration)(nil),                // 30: tideline.v1.Registration
-	(*RegisterRequest)(nil),             // 31: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),            // 32: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),        // 33: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),        // 34: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),                // 35: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),               // 36: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),            // 37: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),               // 38: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),             // 39: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),            // 40: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),           // 41: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),           // 42: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),          // 43: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),               // 44: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),              // 45: tideline.v1.StatusResponse
-	(*ZoneSummary)(nil),                 // 46: tideline.v1.ZoneSummary
-	(*Problem)(nil),                     // 47: tideline.v1.Problem
-	(*HotStream)(nil),                   // 48: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 49: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 50: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 51: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 52: tideline.v1.NodeSummary
-	(*TimerCounts)(nil),                 // 53: tideline.v1.TimerCounts
-	(*BackupRequest)(nil),               // 54: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 55: tideline.v1.BackupPart
-	(*Group)(nil),                       // 56: tideline.v1.Group
-	(*GroupChanged)(nil),                // 57: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 58: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 59: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 60: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 61: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 62: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 63: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 64: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 65: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 66: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 67: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 68: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 69: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 70: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 71: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 72: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 73: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 74: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 75: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 76: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 77: tideline.v1.Value
-	(*Values)(nil),                      // 78: tideline.v1.Values
-	(*Namespace)(nil),                   // 79: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 80: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 81: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 82: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 83: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 84: tideline.v1.ArchiveStatus
-	nil,                                 // 85: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                 // 86: tideline.v1.SetTimerRequest.HeadersEntry
-	nil,                                 // 87: tideline.v1.Timer.HeadersEntry
-	nil,                                 // 88: tideline.v1.Event.HeadersEntry
-	nil,                                 // 89: tideline.v1.Registration.MetaEntry
-	nil,                                 // 90: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 91: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 92: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 93: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 94: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 95: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 96: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 97: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 98: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 99: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 100: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 101: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 102: tideline.v1.LockQueue.Holder
+	(*WatchManyRequest)(nil),            // 22: tideline.v1.WatchManyRequest
+	(*WatchManyResponse)(nil),           // 23: tideline.v1.WatchManyResponse
+	(*StandbyRequest)(nil),              // 24: tideline.v1.StandbyRequest
+	(*StandbyResponse)(nil),             // 25: tideline.v1.StandbyResponse
+	(*SetTimerRequest)(nil),             // 26: tideline.v1.SetTimerRequest
+	(*CancelTimerRequest)(nil),          // 27: tideline.v1.CancelTimerRequest
+	(*ListTimersRequest)(nil),           // 28: tideline.v1.ListTimersRequest
+	(*ListTimersResponse)(nil),          // 29: tideline.v1.ListTimersResponse
+	(*Timer)(nil),                       // 30: tideline.v1.Timer
+	(*WatchRequest)(nil),                // 31: tideline.v1.WatchRequest
+	(*Subset)(nil),                      // 32: tideline.v1.Subset
+	(*Event)(nil),                       // 33: tideline.v1.Event
+	(*Registration)(nil),                // 34: tideline.v1.Registration
+	(*RegisterRequest)(nil),             // 35: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),            // 36: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),        // 37: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),        // 38: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),                // 39: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),               // 40: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),            // 41: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),               // 42: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),             // 43: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 44: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),           // 45: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),           // 46: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),          // 47: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),               // 48: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),              // 49: tideline.v1.StatusResponse
+	(*ZoneSummary)(nil),                 // 50: tideline.v1.ZoneSummary
+	(*Problem)(nil),                     // 51: tideline.v1.Problem
+	(*HotStream)(nil),                   // 52: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 53: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 54: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 55: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 56: tideline.v1.NodeSummary
+	(*TimerCounts)(nil),                 // 57: tideline.v1.TimerCounts
+	(*BackupRequest)(nil),               // 58: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 59: tideline.v1.BackupPart
+	(*Group)(nil),                       // 60: tideline.v1.Group
+	(*GroupChanged)(nil),                // 61: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 62: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 63: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 64: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 65: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 66: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 67: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 68: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 69: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 70: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 71: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 72: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 73: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 74: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 75: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 76: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 77: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 78: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 79: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 80: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 81: tideline.v1.Value
+	(*Values)(nil),                      // 82: tideline.v1.Values
+	(*Namespace)(nil),                   // 83: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 84: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 85: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 86: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 87: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 88: tideline.v1.ArchiveStatus
+	nil,                                 // 89: tideline.v1.AppendRequest.HeadersEntry
+	(*WatchManyRequest_Change)(nil),     // 90: tideline.v1.WatchManyRequest.Change
+	(*WatchManyResponse_Part)(nil),      // 91: tideline.v1.WatchManyResponse.Part
+	nil,                                 // 92: tideline.v1.SetTimerRequest.HeadersEntry
+	nil,                                 // 93: tideline.v1.Timer.HeadersEntry
+	nil,                                 // 94: tideline.v1.Event.HeadersEntry
+	nil,                                 // 95: tideline.v1.Registration.MetaEntry
+	nil,                                 // 96: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 97: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 98: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 99: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 100: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 101: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 102: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 103: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 104: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 105: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 106: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 107: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 108: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	85,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	30,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	89,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	34,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
 	2,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
 	13,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
 	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	29,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	33,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
 	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	86,  // 10: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
-	3,   // 11: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 12: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
-	26,  // 13: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
-	87,  // 14: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
-	28,  // 15: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
-	1,   // 16: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	30,  // 17: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	30,  // 18: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	88,  // 19: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	77,  // 20: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	89,  // 21: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	30,  // 22: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	10,  // 23: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	35,  // 24: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	30,  // 25: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	90,  // 26: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	28,  // 27: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	30,  // 28: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	3,   // 29: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	52,  // 30: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	47,  // 31: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	48,  // 32: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	79,  // 33: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	49,  // 34: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	50,  // 35: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	46,  // 36: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
-	65,  // 37: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	51,  // 38: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	91,  // 39: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	84,  // 40: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	53,  // 41: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
-	92,  // 42: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	93,  // 43: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	96,  // 44: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	98,  // 45: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 46: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	94,  // 47: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	94,  // 48: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
-	99,  // 49: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	29,  // 50: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	101, // 51: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	64,  // 52: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	65,  // 53: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	66,  // 54: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	102, // 55: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 56: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 57: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	77,  // 58: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 59: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 60: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	79,  // 61: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	79,  // 62: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	95,  // 63: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	29,  // 64: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	97,  // 65: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	97,  // 66: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	97,  // 67: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	97,  // 68: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	79,  // 69: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	100, // 70: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 71: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 72: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 73: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 74: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 75: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 76: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 77: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	27,  // 78: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	31,  // 79: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	35,  // 80: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	37,  // 81: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	37,  // 82: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	38,  // 83: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	35,  // 84: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	33,  // 85: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	34,  // 86: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	39,  // 87: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	39,  // 88: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	41,  // 89: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	42,  // 90: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 91: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 92: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 93: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 94: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	80,  // 95: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	82,  // 96: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	44,  // 97: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	54,  // 98: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	58,  // 99: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	60,  // 100: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	62,  // 101: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	56,  // 102: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	56,  // 103: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	56,  // 104: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	56,  // 105: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	67,  // 106: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	67,  // 107: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	67,  // 108: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	69,  // 109: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	69,  // 110: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	71,  // 111: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	71,  // 112: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	73,  // 113: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	74,  // 114: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	75,  // 115: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	76,  // 116: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	22,  // 117: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
-	23,  // 118: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
-	24,  // 119: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
-	10,  // 120: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 121: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 122: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 123: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 124: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 125: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 126: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	29,  // 127: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	32,  // 128: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	36,  // 129: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 130: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 131: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 132: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 133: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 134: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 135: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	40,  // 136: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	40,  // 137: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 138: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	43,  // 139: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 140: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 141: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 142: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 143: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	81,  // 144: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	83,  // 145: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	45,  // 146: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	55,  // 147: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	59,  // 148: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	61,  // 149: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	63,  // 150: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	57,  // 151: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	57,  // 152: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	57,  // 153: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	57,  // 154: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	68,  // 155: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	68,  // 156: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	68,  // 157: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	70,  // 158: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 159: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	72,  // 160: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	72,  // 161: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 162: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 163: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	77,  // 164: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	78,  // 165: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	10,  // 166: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
-	10,  // 167: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
-	25,  // 168: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
-	120, // [120:169] is the sub-list for method output_type
-	71,  // [71:120] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	90,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
+	91,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
+	92,  // 12: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
+	3,   // 13: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 14: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	30,  // 15: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
+	93,  // 16: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
+	32,  // 17: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	1,   // 18: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	34,  // 19: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	34,  // 20: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	94,  // 21: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	81,  // 22: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	95,  // 23: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	34,  // 24: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	10,  // 25: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	39,  // 26: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	34,  // 27: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	96,  // 28: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	32,  // 29: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	34,  // 30: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	3,   // 31: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	56,  // 32: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	51,  // 33: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	52,  // 34: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	83,  // 35: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	53,  // 36: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	54,  // 37: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	50,  // 38: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
+	69,  // 39: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	55,  // 40: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	97,  // 41: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	88,  // 42: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	57,  // 43: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
+	98,  // 44: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	99,  // 45: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	102, // 46: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	104, // 47: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 48: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	100, // 49: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	100, // 50: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
+	105, // 51: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	33,  // 52: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	107, // 53: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	68,  // 54: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	69,  // 55: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	70,  // 56: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	108, // 57: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 58: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 59: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	81,  // 60: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 61: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 62: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	83,  // 63: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	31,  // 64: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
+	33,  // 65: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
+	83,  // 66: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	101, // 67: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	33,  // 68: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	103, // 69: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	103, // 70: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	103, // 71: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	103, // 72: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	83,  // 73: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	106, // 74: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 75: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 76: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 77: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 78: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 79: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 80: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 81: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	31,  // 82: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	22,  // 83: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
+	24,  // 84: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
+	35,  // 85: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	39,  // 86: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	41,  // 87: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	41,  // 88: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	42,  // 89: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	39,  // 90: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	37,  // 91: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	38,  // 92: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	43,  // 93: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	43,  // 94: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	45,  // 95: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	46,  // 96: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 97: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 98: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 99: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 100: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	84,  // 101: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	86,  // 102: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	48,  // 103: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	58,  // 104: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	62,  // 105: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	64,  // 106: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	66,  // 107: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	60,  // 108: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	60,  // 109: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	60,  // 110: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	60,  // 111: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	71,  // 112: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	71,  // 113: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	71,  // 114: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	73,  // 115: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	73,  // 116: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	75,  // 117: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	75,  // 118: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	77,  // 119: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	78,  // 120: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	79,  // 121: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	80,  // 122: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	26,  // 123: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	27,  // 124: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	28,  // 125: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	10,  // 126: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 127: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 128: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 129: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 130: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 131: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 132: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	33,  // 133: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	23,  // 134: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
+	25,  // 135: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
+	36,  // 136: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	40,  // 137: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 138: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 139: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 140: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 141: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 142: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 143: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	44,  // 144: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	44,  // 145: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 146: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	47,  // 147: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 148: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 149: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 150: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 151: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	85,  // 152: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	87,  // 153: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	49,  // 154: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	59,  // 155: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	63,  // 156: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	65,  // 157: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	67,  // 158: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	61,  // 159: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 160: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 161: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 162: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	72,  // 163: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	72,  // 164: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	72,  // 165: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	74,  // 166: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 167: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	76,  // 168: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	76,  // 169: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 170: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 171: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	81,  // 172: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	82,  // 173: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	10,  // 174: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	10,  // 175: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	29,  // 176: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	126, // [126:177] is the sub-list for method output_type
+	75,  // [75:126] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -9600,16 +9997,16 @@ func file_api_tideline_proto_init() {
 		(*ReadRequest_Shard)(nil),
 	}
 	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{
 		(*SetTimerRequest_AtMs)(nil),
 		(*SetTimerRequest_AfterMs)(nil),
 	}
-	file_api_tideline_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[22].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{
 		(*ListTimersRequest_Prefix)(nil),
 		(*ListTimersRequest_Stream)(nil),
 	}
-	file_api_tideline_proto_msgTypes[25].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{
 		(*WatchRequest_Stream)(nil),
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
@@ -9617,18 +10014,18 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Streams)(nil),
 		(*WatchRequest_Values)(nil),
 	}
-	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[31].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[37].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[41].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[44].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -9637,31 +10034,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_State_)(nil),
 		(*BackupPart_Timer)(nil),
 	}
-	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[72].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[78].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[91].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[97].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   101,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

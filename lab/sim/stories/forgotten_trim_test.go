@@ -33,14 +33,20 @@ func TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain(t *testing.T) {
 func TestAStreamCanBeReadFromItsStartAfterARecoveryForgotItsFloor(t *testing.T) {
 	const stream = "busy/0"
 	s := begin(t, sim.Config{})
-	survivor, a, b := s.cast()
+	a := s.Leader() // It could append an entry of its own, which would carry the commit index to its disk.
+	survivor, b := s.Others(a)[0], s.Others(a)[1]
 	floor := func() uint64 { return uint64(survivor.Map().Floors(0).Of([]byte(stream))) }
 	for range quotaEvents * 11 / 10 {
 		s.appendKilobyte(stream).Must()
 	}
-	s.Run(time.Minute) // With a checkpoint, one entry is enough to move the floor.
+	s.Run(time.Minute)
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes, WhenFull: api.WhenFull_TRIM, Confirm: true})
 	s.until(func() bool { return floor() > 0 })
+	// The map now knows of a checkpoint, so one entry is enough to move the floor again.
+	s.Run(5 * time.Second)
+	remembered := floor()
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: new(*quotaBytes * 3 / 4), WhenFull: api.WhenFull_TRIM, Confirm: true})
+	s.until(func() bool { return floor() > remembered })
 	purged := floor()
 	s.Drop(raft) // A later entry would carry the commit index to the disk.
 	s.Run(memdisk.PacksWithin + 100*time.Millisecond)
