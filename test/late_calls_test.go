@@ -42,6 +42,8 @@ const (
 	retryCall    = `retry-parked "group": NAME, "stream": NAME`
 	discardCall  = `discard-parked "group": NAME, "stream": NAME`
 	updateCall   = `update "registration": {` + leaseFields + `, "revision": $incarnation, "endpoint": "new:1"}`
+	timerCall    = `set-timer "stream": NAME, "id": "t", "after_ms": 3600000`
+	cancelCall   = `cancel-timer "stream": NAME, "id": "t"`
 	leaseFields  = `"service": NAME, "instance": "a", "incarnation": $incarnation`
 	placeFields  = `"lock": NAME, "ticket": $ticket, "token": $token`
 )
@@ -55,6 +57,8 @@ var lateCalls = map[string]lateCall{
 	"RemoveFence":   {"raise" + fenceCall, "remove" + fenceCall, "raise" + fenceCall, "seen", ""},
 	"Put":           {deleteCall, putCall + `, "revision": 0`, deleteCall, "seen", ""},
 	"Delete":        {putCall, deleteCall, putCall, "seen", ""},
+	"SetTimer":      {timerCall, timerCall, cancelCall, "seen", ""},
+	"CancelTimer":   {timerCall, cancelCall, timerCall, "seen", ""},
 	"CreateGroup":   {appendCall, newGroupCall, newGroupCall + `; delete-group "group": NAME`, "seen", ""},
 	"UpdateGroup":   {newGroupCall, setGroupCall, setGroupCall, "seen", ""},
 	"ResetGroup":    {newGroupCall, `reset-group "group": NAME, "from": "now"`, setGroupCall, "seen", ""},

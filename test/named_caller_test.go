@@ -162,6 +162,7 @@ func (c *namedCaller) state() (state string) {
 	add(c.own.ListStreams(deadline(c.t), c.name, "", 0))
 	add(c.own.Values(deadline(c.t), c.name))
 	add(c.own.Fences(deadline(c.t), c.name))
+	add(c.own.ListTimers(deadline(c.t), client.TimerQuery{Prefix: c.name}))
 	page, err := c.own.ReadLast(deadline(c.t), c.name, 10, 0)
 	add(len(page.Events), err)
 	groups, err := c.own.Groups(deadline(c.t), c.name)

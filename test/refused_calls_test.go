@@ -17,10 +17,12 @@ var refusedCalls = func() map[string]map[string]string {
 		return map[string]string{call + earlierFence: conflict, call + unmet + laterFence: conflict, call + `, "fence": {"token": 6}`: invalid}
 	}
 	return map[string]map[string]string{
-		"Append":     fenced(appendCall, `, "if_last": ""`),
-		"Put":        fenced(putCall, `, "revision": 0`),
-		"Delete":     fenced(deleteCall, `, "revision": 0`),
-		"SaveCursor": fenced(`save-cursor "name": NAME, "cursor": $cursor`, `, "revision": 0`),
+		"Append":      fenced(appendCall, `, "if_last": ""`),
+		"Put":         fenced(putCall, `, "revision": 0`),
+		"Delete":      fenced(deleteCall, `, "revision": 0`),
+		"SaveCursor":  fenced(`save-cursor "name": NAME, "cursor": $cursor`, `, "revision": 0`),
+		"SetTimer":    fenced(timerCall, `, "if_last": ""`),
+		"CancelTimer": {cancelCall + laterFence: absent, cancelCall + earlierFence: conflict, `cancel-timer "stream": NAME`: invalid},
 		"AppendPipeline": {
 			`AppendPipeline "appends": [{"stream": NAME` + laterFence + `}]`:                                    invalid,
 			`AppendPipeline "appends": [{"stream": NAME, "events": ["eA=="], "if_last": ""` + laterFence + `}]`: conflict,

@@ -275,6 +275,7 @@ func TestALateCallUndoesNothingThatCameAfterIt(t *testing.T) {
 				if failover {
 					s.Writer(0).Crash()
 					s.client.Append(billing, "served").Must()
+					s.untilClosed(1)
 				}
 				s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Write: late}), api.Code_OVERTAKEN)
 			})
