@@ -11,7 +11,7 @@ import (
 // Export implements machine.Durable. Each timer is an entry, with its stream's name.
 func (m *Machine) Export(after string) iter.Seq[*api.BackupPart_State] {
 	return func(yield func(*api.BackupPart_State) bool) {
-		for e := range m.from(after + "!") { // That is the next byte after the space.
+		for e := range m.under("", after+"!") { // That is the next byte after the space.
 			t := e.decode()
 			c := change{ID: t.ID, AtMs: t.AtMs, Data: []byte(t.Data), Headers: []byte(t.Headers), Doubts: t.doubts}
 			if !yield(&api.BackupPart_State{Name: t.Stream, Data: codec.Append(nil, c)}) {

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// An entry is a timer in one string, which is all the memory that it takes beside its places in the table.
+// An entry is a timer in one string.
 // Entries sort by stream and then by id. Checkpoints have them as they are, so the layout is fixed:
 //
 //	stream | " " | id | 0 | doubts (1 byte) | uvarints: time, revision, tenant, length of headers | headers | payload
@@ -62,7 +62,7 @@ func (e entry) key() string {
 	return key
 }
 
-// decode is for an entry that is well formed.
+// decode is for an entry that is well formed, or empty.
 func (e entry) decode() Timer {
 	t, _ := e.parse()
 	return t
