@@ -48,3 +48,15 @@ At the full load the slowest node rations for the whole run, while every machine
 - Fewer packets were not enough. The protocol thread must do less or be divided, and load must leave a slow machine even when the others are busy.
 - Relayed clients collapse at a load that direct ones carry. The cause was [found and mended later](../relay.md#what-went-wrong): the relay's links had a single client's share of the socket threads.
 - The run of five minutes with a silent node was not made, since the calm load already fails.
+
+## The third try, at 7df83bad
+
+That commit has [a cheaper protocol thread](../dividing-the-turn.md), shared links for the relay, and a gentler spacing for a short CPU. It ran on a third set of machines, as single calm runs of 40 s, which were not checked. One host withheld 0.7 of a node's 4 cores in the first run, and 1.6 to 1.7 in the others, **so the rows are not a fair comparison.**
+
+| nodes and clients | one client machine's p99 in each 2 s, after the first 10 |
+| --- | --- |
+| new, direct | 0.5 to 1.5 s, with all of the load acknowledged |
+| 0.4.0 | 6 to 13 s, and growing |
+| new, relayed | 9 to 23 s, and growing |
+
+The protocol thread was no longer full: it had 29% of a node's 1.7 cores. **The whole machine was the limit,** at 80% busy, with 1.2 cores for the tunnel. Socket threads took 47% of the node, which sent 100,000 to 140,000 segments a second. Some nodes rationed appends, while the spacing that they logged was only 10 to 14 ms.

@@ -19,5 +19,5 @@ The log and the registry together have carried only one Harborline. One machine 
 - **The slow machines' protocol threads gave out first,** with half of every machine idle. Such a thread took 0.88 of a core for about 28,000 writes a second, their share of followers' work, and 7,000 renewals. Its profile is flat: applying 25%, timers 14%, prefetching 13%, clients' requests 13%, the links 15%, and routes and maps 5%.
 - **The quick machines had room and took no more.** All nodes wrote about equal shares.
 - **The test network is close behind.** Its tunnel's busiest thread was 65 to 95% full on every node. At Harborline's own load, one slow node's network queued for a second or two every few seconds, and that made the p99. The spacing swung between 0 and about 10 ms, and came too late for those spells.
-- In that run a node was cut off for 8 s. The longest wait was 1.29 s, no longer than the calm ones. All 7.5 million appends were acknowledged, no promise was broken and no live lease was lost.
+- In that run a node was cut off for 8 s, by mistake 0.6 s before the bench expected it. The waits of those seconds reached about 1 s, as calm ones did, and the run's longest was 1.75 s. All 7.5 million appends were acknowledged, no promise was broken and no live lease was lost.
 - The clients took 3.5 to 4.5 of their 8 cores at three times the load, and were not the limit.
