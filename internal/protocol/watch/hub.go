@@ -70,7 +70,7 @@ func (h *Hub) Alike(f record.Filter) int { return h.alike[f] }
 func (h *Hub) Publish(e record.Entry) {
 	x := h.live
 	x.next = e.Offset + 1
-	h.touched.note(e)
+	h.touched.note(e, h.watches.sweeps)
 	var entry published
 	offer := func(class record.Class, name []byte) {
 		newest := x.newest.Get(keyOf(class, name))

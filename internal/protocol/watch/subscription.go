@@ -92,13 +92,17 @@ func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter recor
 
 // Start begins a subscription that has just been added, as Subscribe describes.
 func (s *Subscription) Start(from *uint64) {
-	switch h := s.hub; {
+	h, missed := s.hub, s.next
+	if from != nil && record.Offset(*from) < s.next {
+		missed = h.skipUnmatched(s.filter, record.Offset(*from))
+	}
+	switch {
 	case s.Subset != nil:
 		s.sendSubset(true)
 	case from != nil && s.hasState() && h.log.Diverged(record.Offset(*from)):
 		s.resync(s.next)
-	case from != nil && record.Offset(*from) < s.next && h.skipUnmatched(s.filter, record.Offset(*from)) < s.next:
-		s.next = h.skipUnmatched(s.filter, record.Offset(*from))
+	case missed < s.next:
+		s.next = missed
 		s.Mark()
 		h.watches.schedule(s)
 	case from == nil && s.hasState():

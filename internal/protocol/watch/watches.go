@@ -41,6 +41,8 @@ type Watches struct {
 	visits int
 	// served says that one of them has been served since the last Sweep.
 	served bool
+	// sweeps counts the calls of Sweep.
+	sweeps uint64
 }
 
 // New returns a node's watches.

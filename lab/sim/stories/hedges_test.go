@@ -168,7 +168,18 @@ func TestAPrefixWatchResumesAtTheChangeThatItMissed(t *testing.T) {
 	s.expect(watch.FirstNext == missed, "it reads from offset %d, and has missed only %d", watch.FirstNext, missed)
 }
 
-// A replica remembers the offsets of only so many changes.
+func TestAWatchResumesAtTheEventThatItMissed(t *testing.T) {
+	s := begin(t, sim.Config{})
+	const quiet = "quiet"
+	from := s.client.Append(quiet, "seen").Must().Response.Offset + 1
+	s.saveMany(100)
+	missed := s.client.Append(quiet, "missed").Must().Response.Offset
+	s.saveMany(3)
+	watch := s.client.Subscribe(clientcore.WatchConfig{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: quiet}, From: &from})
+	s.until(watch.Current)
+	s.expect(watch.FirstNext == missed, "it reads from offset %d, and has missed only %d", watch.FirstNext, missed)
+}
+
 func TestAPrefixWatchResumesFromBeforeAnyChange(t *testing.T) {
 	s := begin(t, sim.Config{})
 	var cursors []uint64
