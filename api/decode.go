@@ -1,16 +1,15 @@
 package api
 
-import (
-	"slices"
+import "google.golang.org/protobuf/encoding/protowire"
 
-	"google.golang.org/protobuf/encoding/protowire"
-)
+// These are fields of a Response.
+const entriesField, routesField protowire.Number = 9, 17
 
-// These are fields of a Response, of Routes and of a Route.
-const entriesField, routesField, shardsField, replicasField protowire.Number = 9, 17, 6, 3
-
-// Clear empties r, and keeps its entries' memory for the next Decode.
+// Clear empties r, and keeps the memory of its entries and its routes for a later Decode.
 func (r *Response) Clear() {
+	if r.Routes != nil {
+		r.Routes.recycle()
+	}
 	entries := r.Entries
 	for _, e := range entries {
 		*e = Entry{}
@@ -19,36 +18,16 @@ func (r *Response) Clear() {
 }
 
 // Decode fills a new or cleared Response, whose fields will point into b. It is
-// UnmarshalVTUnsafe, with two allocations for all the entries, and three for all the shards' routes.
+// UnmarshalVTUnsafe, with two allocations for all the entries, and as a rule none for the shards' routes.
 func (r *Response) Decode(b []byte) error {
 	return decodeAround(b, r, entriesField, routesField, func(number protowire.Number, field, rest []byte) error {
 		if number == routesField {
 			if r.Routes == nil {
-				r.Routes = new(Routes)
+				r.Routes = spareRoutes.Get().(*Routes)
 			}
 			return r.Routes.decode(field)
 		}
 		return nextItem(&r.Entries, number, rest).UnmarshalVTUnsafe(field)
-	})
-}
-
-// decode must be quick, because in a failover every client gets routes at once, while appends wait.
-func (r *Routes) decode(b []byte) error {
-	indexes := make([]uint32, 0, len(b)/4)
-	return decodeAround(b, r, shardsField, shardsField, func(number protowire.Number, field, rest []byte) error {
-		route := nextItem(&r.Shards, number, rest)
-		return decodeAround(field, route, replicasField, replicasField, func(_ protowire.Number, packed, _ []byte) error {
-			indexes = append(indexes[len(indexes):], route.Replicas...)
-			for len(packed) > 0 {
-				index, size := protowire.ConsumeVarint(packed)
-				if size < 0 {
-					return protowire.ParseError(size)
-				}
-				indexes, packed = append(indexes, uint32(index)), packed[size:]
-			}
-			route.Replicas = slices.Clip(indexes)
-			return nil
-		})
 	})
 }
 
@@ -68,8 +47,10 @@ func decodeAround(b []byte, m interface{ UnmarshalVTUnsafe([]byte) error }, one,
 		if rest = value[size:]; (number != one && number != other) || kind != protowire.BytesType {
 			continue
 		}
-		if err := m.UnmarshalVTUnsafe(before); err != nil {
-			return err
+		if len(before) > 0 {
+			if err := m.UnmarshalVTUnsafe(before); err != nil {
+				return err
+			}
 		}
 		field, _ := protowire.ConsumeBytes(value)
 		if err := take(number, field, rest); err != nil {

@@ -189,7 +189,11 @@ func (c *Client) receive(l *link, answers []*api.Response) error {
 		return ErrClosed
 	}
 	for _, r := range answers {
+		isPush := r.Id == 0
 		c.session.Receive(l.id, r) // If one makes it close the link, it ignores the rest.
+		if isPush {
+			c.recycle(r) // The session keeps nothing of it.
+		}
 	}
 	c.noteReadiness()
 	c.dispatch()

@@ -1,6 +1,10 @@
 package clientcore
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/prefetch"
+)
 
 // A task is work whose order doesn't matter: a call or a subscription. Only end
 // runs callbacks, so the others are safe to call while walking a roster.
@@ -27,6 +31,9 @@ func (s *Session) markActive(sh *shard) {
 // activeShards returns the shards that have work. Each change to a link visits
 // them, which in a large cluster must not cost as much as visiting all.
 func (s *Session) activeShards() []*shard {
+	for _, sh := range s.active {
+		prefetch.Value(sh)
+	}
 	s.active = slices.DeleteFunc(s.active, func(sh *shard) bool {
 		sh.listed = sh.hasWrites() || len(sh.tasks.items) > 0
 		sh.stalled = sh.stalled && sh.listed

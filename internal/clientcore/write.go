@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"reflect"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -264,9 +265,7 @@ func (w *write) noteSent(at time.Duration) {
 // copyOf returns a write for another attempt, which shares its contents with the last.
 func copyOf(b *api.Write) *api.Write {
 	c := new(api.Write)
-	for field, value := range b.ProtoReflect().Range {
-		c.ProtoReflect().Set(field, value)
-	}
+	reflect.ValueOf(c).Elem().Set(reflect.ValueOf(b).Elem()) // Field by field, protobuf's reflection takes 50 times as long.
 	c.After = 0
 	return c
 }

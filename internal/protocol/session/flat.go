@@ -36,6 +36,8 @@ func (s *Session) UseUp(r *api.Request) []byte {
 	return a.encoded
 }
 
+func (s *Session) sendShared(a *flat.Shared) { s.SendFlat(a, a.Size()) }
+
 // SendFlat implements flat.Conn.
 func (s *Session) SendFlat(a flat.Answer, bytes int) {
 	conn, ok := s.conn.(flat.Conn)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -34,7 +35,7 @@ type routes struct {
 	// tookOverAt is when this node last became a shard's writer.
 	tookOverAt stamp
 	// updates has the messages that have been made from the noted map.
-	updates map[update]*api.Response
+	updates map[update]*flat.Shared
 }
 
 // An update names a message with the routes that have changed after a stamp.
@@ -55,7 +56,7 @@ func (set *Set) MapChanged() {
 		// Even a quiet session must decide whether to follow.
 		defer set.updateSessions(func(s *Session) bool { return !s.forwarded })
 	}
-	r.noted, r.updates = m, map[update]*api.Response{}
+	r.noted, r.updates = m, map[update]*flat.Shared{}
 	if !slices.Equal(before.Members, m.Members) {
 		r.changedAt = r.now
 	}
@@ -88,7 +89,7 @@ func (set *Set) MapChanged() {
 // UpdateRoutes sends what has changed since the session was last told.
 func (s *Session) UpdateRoutes() {
 	if r := &s.set.routes; s.routed != 0 && s.routed < r.changedAt {
-		s.Send(r.message(update{after: s.routed}))
+		s.sendShared(r.message(update{after: s.routed}))
 		s.routed = r.now
 	}
 }
@@ -99,7 +100,7 @@ func (s *Session) updateWriters() bool {
 	if s.routed == 0 || told >= r.movedAt {
 		return false
 	}
-	s.Send(r.message(update{after: told, onlyWriters: true}))
+	s.sendShared(r.message(update{after: told, onlyWriters: true}))
 	s.toldOfWriters = r.now
 	return true
 }
@@ -113,14 +114,14 @@ func (s *Session) LacksRoute(r *api.Request) {
 	}
 }
 
-func (r *routes) message(u update) *api.Response {
+func (r *routes) message(u update) *flat.Shared {
 	message := r.updates[u]
 	if message == nil {
 		changedAt := r.shardsAt
 		if u.onlyWriters {
 			changedAt = r.writersAt
 		}
-		message = &api.Response{Routes: routesOf(r.noted, func(id int) bool { return changedAt[id] > u.after })}
+		message = flat.Share(&api.Response{Routes: routesOf(r.noted, func(id int) bool { return changedAt[id] > u.after })})
 		if len(r.updates) < maxUpdates {
 			r.updates[u] = message
 		}

@@ -205,7 +205,7 @@ func (s *Session) hello(r *api.Request) {
 		s.Fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
 		s.routed, s.claimed, s.quiet = s.set.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
-		s.Send(&api.Response{Id: r.Id, Writer: s.set.host.From.Addr, Routes: s.set.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
+		s.Send(&api.Response{Id: r.Id, Writer: s.set.host.From.Addr, Routes: s.set.routes.message(update{after: stampOf(r.RoutesVersion)}).Response().Routes})
 		if r.Hello.Spaced {
 			s.joinExchanges()
 		}
