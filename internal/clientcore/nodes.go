@@ -30,8 +30,9 @@ type node struct {
 	lot      uint64 // its rank among the informants; see informants.go
 	// history is the one that it named when it was last dialled, or nil. See notices.go.
 	history *uint64
-	// lostShard is set until moveWatches runs, and shunned while that takes watches away.
-	lostShard, shunned bool
+	// lostShard is set until moveWatches runs. If it has lost all, it is shunned until a time, or until it speaks.
+	lostShard    bool
+	shunnedUntil time.Duration
 	hearing
 	detour
 	budget

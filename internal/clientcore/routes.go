@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/prefetch"
 )
 
 // A shard is the route to one shard, and the work that waits on it.
@@ -123,6 +124,9 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 	if len(nodes) > 0 && (s.members == nil || r.Version > s.version) {
 		s.members, s.version = nodes, r.Version
 	}
+	for _, route := range r.Shards {
+		prefetch.Value(&s.shards[route.Shard])
+	}
 	now := s.world.Now()
 	for _, route := range r.Shards {
 		sh := &s.shards[route.Shard]
@@ -213,23 +217,28 @@ func (s *Session) noteWait(took time.Duration) {
 // moveWatches has the watches follow the routes that have changed since it last ran. It runs one or two usual
 // waits after the change, so that in a loaded cluster the appends which were held up get the CPUs first.
 func (s *Session) moveWatches() {
+	all := s.shunFailed()
 	for _, sh := range s.activeShards() {
-		if sh.watchesMove {
+		if all || sh.watchesMove {
 			sh.redirectWatches()
 		}
 	}
-	// A node that has lost all its shards has probably failed, and no route says so to those who watch it as a follower.
-	for _, n := range s.nodes {
-		watched := n.lostShard && n.link != nil && n.link.subscriptions > 0
-		if n.lostShard = false; watched && !s.isWriter(n) {
-			n.shunned = true
-			for _, sh := range s.activeShards() {
-				sh.redirectWatches()
-			}
-			n.shunned = false
-		}
-	}
 }
+
+// shunFailed is for the nodes that have lost all their shards, and so have probably failed. They stay in the
+// routes as followers for a while, so nothing else would take watches off them, or keep crowded ones away.
+func (s *Session) shunFailed() (watched bool) {
+	for _, n := range s.nodes {
+		if n.lostShard && !s.isWriter(n) {
+			n.shunnedUntil = s.world.Now() + shunFor
+			watched = watched || (n.link != nil && n.link.subscriptions > 0)
+		}
+		n.lostShard = false
+	}
+	return watched
+}
+
+func (n *node) isShunned() bool { return n.shunnedUntil != 0 && n.s.world.Now() < n.shunnedUntil }
 
 func (sh *shard) redirectWatches() {
 	sh.watchesMove = false
@@ -274,7 +283,7 @@ func (s *Session) choose(sh *shard, c choice, rotation int) (*node, *link) {
 	}
 	for i := range candidates {
 		n := candidates[(rotation+i)%len(candidates)]
-		if n.shunned {
+		if n.isShunned() {
 			continue
 		}
 		if l := s.reach(n); l.healthy() {
@@ -308,6 +317,6 @@ func (sh *shard) misplaced(a *attempt, c choice) bool {
 	case c == writerOnly:
 		return a.node != sh.writer()
 	default:
-		return !slices.Contains(sh.replicas, a.node) || ((a.link.state == suspect || a.node.shunned) && len(sh.replicas) > 1)
+		return !slices.Contains(sh.replicas, a.node) || ((a.link.state == suspect || a.node.isShunned()) && len(sh.replicas) > 1)
 	}
 }

@@ -76,7 +76,7 @@ func (a *attempt) settle() {
 // heard notes a response from n. awaited says that it is the first to its request.
 func (n *node) heard(now time.Duration, awaited bool) {
 	v := &n.s.vigil
-	n.quietSince = now
+	n.quietSince, n.shunnedUntil = now, 0
 	switch {
 	case n.silent:
 		n.silent = false

@@ -242,3 +242,20 @@ func TestInALoadedClusterWatchesMoveAfterTheAppends(t *testing.T) {
 	equal(t, "whether the first request is the append", s.take("b").Write != nil, true)
 	equal(t, "whether the watch follows", s.await("b", watchesFollow-10*ms).Subscribe != nil, true)
 }
+
+func TestACrowdedWatchAvoidsTheWriterThatHasJustFailed(t *testing.T) {
+	const watches = 30
+	s := newStory(t)
+	for range watches {
+		s.Subscribe(WatchConfig{Filter: new(api.Filter)}, func(Delivery) {})
+	}
+	s.takeN("a", watches)
+	s.silent["a"] = true
+	s.failOver("b") // a stays in the route, as a follower.
+	s.pass(watchesFollow)
+	for _, r := range s.takeN("b", watches) {
+		s.say(r, api.Code_CROWDED)
+	}
+	s.pass(ms)
+	equal(t, "the watches at nodes that are alive", len(s.takeAll("b"))+len(s.takeAll("c")), watches)
+}

@@ -134,6 +134,8 @@ const (
 	sideKept = 10 * time.Second
 	// watchesFollow is the longest that watches wait before they follow a new route. See moveWatches.
 	watchesFollow = 24 * time.Millisecond
+	// shunFor is how long a node that has lost all its shards is not chosen as a follower. By then the routes have left a dead one out.
+	shunFor = 3 * time.Second
 	// resubscribeSpread spreads out the watchers that lost a connection together.
 	resubscribeSpread = 200 * time.Millisecond
 )

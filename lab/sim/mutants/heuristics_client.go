@@ -90,11 +90,20 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"quiet-watches", "after a failover a delivery waits for a read for each watch that has missed nothing",
 		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
-			{"protocol/watch/quiet.go", "return byName &&", "return false && byName &&"},
+			{"protocol/watch/quiet.go", "return isByName(filter) &&", "return false && isByName(filter) &&"},
+			{"protocol/watch/quiet.go", "case isByName(filter):", "case false:"},
 		}},
 	{"skip-events", "after a failover a watch by prefix reads all the events since its last mark",
 		story("TestAPrefixWatchResumesAtTheChangeThatItMissed"), []Edit{
-			{"protocol/watch/quiet.go", "case !ofRegistry ||", "case true || !ofRegistry ||"},
+			{"protocol/watch/quiet.go", "case filter.Class == record.Prefix:", "case false:"},
+		}},
+	{"skip-other-names", "after a failover a watch that has missed one event reads all the others since its last mark",
+		story("TestAWatchResumesAtTheEventThatItMissed"), []Edit{
+			{"protocol/watch/quiet.go", "case isByName(filter):", "case false:"},
+		}},
+	{"shun-failed", "a crowded watch goes to the node that has just failed, and waits there for 700 ms",
+		sessionTest("TestACrowdedWatchAvoidsTheWriterThatHasJustFailed"), []Edit{
+			{"clientcore/routes.go", "if n.isShunned() {", "if false {"},
 		}},
 	{"rank-informants", "every node tells every client of a failover",
 		story("TestEachClientHearsOfAFailoverFromOneNode"), []Edit{
