@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -41,7 +42,9 @@ func (s *Shard) catchUp() {
 // A writer has appends waiting, and has as a rule just copied the few records that it lacks.
 func (s *Shard) isFarBehind(records record.Offset) bool {
 	const leastSaving = 8 << 10
-	dearer := s.writer == nil && int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
+	// A stand-in has seen no record of the shard. To take them for empty would have it replay a whole page in every shard at once.
+	const usualRecordBytes = 256
+	dearer := s.writer == nil && int(records)*cmp.Or(s.state.recordBytes, usualRecordBytes) > 2*s.state.savedBytes+leastSaving
 	return dearer || records > record.Offset(s.log.PageRecords)
 }
 
