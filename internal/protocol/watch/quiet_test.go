@@ -19,7 +19,7 @@ func TestTagsPassNoRecordOfANameAndAllOthersWhileTheyAreKept(t *testing.T) {
 		log = append(log, fmt.Sprint("stream", random.IntN(names)))
 		seen.note(record.Entry{Offset: offset, Record: record.New(record.Event, log[offset], record.Origin{}, false, nil)}, uint64(offset)/perSweep)
 
-		name, cursor := fmt.Sprint("stream", random.IntN(names)), random.N(offset+2)
+		name, cursor := fmt.Sprint("stream", random.IntN(names)), record.Offset(random.IntN(len(log)+1))
 		first := cursor
 		for first <= offset && log[first] != name {
 			first++
