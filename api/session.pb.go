@@ -2239,7 +2239,10 @@ type Subscribe struct {
 	// A writer that has many subscriptions with this filter may answer CROWDED.
 	MaySpread bool `protobuf:"varint,142,opt,name=may_spread,json=maySpread,proto3" json:"may_spread,omitempty"`
 	// It comes after CROWDED. A follower then ends it with RETRY if it falls behind the writer.
-	Spread        bool `protobuf:"varint,143,opt,name=spread,proto3" json:"spread,omitempty"`
+	Spread bool `protobuf:"varint,143,opt,name=spread,proto3" json:"spread,omitempty"`
+	// To a follower, if Routes.knows_standbys: begin only on becoming the shard's writer, and answer nothing until then.
+	// From is ignored. The first answer is then Response.takeover, or RETRY at any time. Not with parts, group or subset.
+	Standby       bool `protobuf:"varint,400,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2347,6 +2350,13 @@ func (x *Subscribe) GetMaySpread() bool {
 func (x *Subscribe) GetSpread() bool {
 	if x != nil {
 		return x.Spread
+	}
+	return false
+}
+
+func (x *Subscribe) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -3280,6 +3290,10 @@ type Response struct {
 	CutOff bool `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// With id 0: the session's forwarded answers are held up by large ones, which are still arriving.
 	Arriving bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
+	// With id 0: the cluster has lost touch with the writer at this address, and has room for hedges.
+	Silent string `protobuf:"bytes,400,opt,name=silent,proto3" json:"silent,omitempty"`
+	// A standby's first answer, which has nothing else. It may come up to a progress interval after the takeover.
+	Takeover *Takeover `protobuf:"bytes,401,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// With the answer to a ping that has a token_serial: the node knows that this token is revoked.
 	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`
 	// With a scan's LOST: an operator has given those records up.
@@ -3644,6 +3658,20 @@ func (x *Response) GetArriving() bool {
 		return x.Arriving
 	}
 	return false
+}
+
+func (x *Response) GetSilent() string {
+	if x != nil {
+		return x.Silent
+	}
+	return ""
+}
+
+func (x *Response) GetTakeover() *Takeover {
+	if x != nil {
+		return x.Takeover
+	}
+	return nil
 }
 
 func (x *Response) GetTokenRevoked() bool {
@@ -4077,7 +4105,9 @@ type Routes struct {
 	// The histories that recoveries have begun, from the oldest to the node's own.
 	Histories []*History `protobuf:"bytes,200,rep,name=histories,proto3" json:"histories,omitempty"`
 	// Unset by a node that would ignore a write's headers, instead of storing or refusing them.
-	KnowsHeaders  bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
+	KnowsHeaders bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
+	// Set once every member knows Subscribe.standby.
+	KnowsStandbys bool `protobuf:"varint,400,opt,name=knows_standbys,json=knowsStandbys,proto3" json:"knows_standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4168,6 +4198,67 @@ func (x *Routes) GetKnowsHeaders() bool {
 	return false
 }
 
+func (x *Routes) GetKnowsStandbys() bool {
+	if x != nil {
+		return x.KnowsStandbys
+	}
+	return false
+}
+
+// A Takeover says that a standby will be sent every matching record from an offset on. That serves
+// a subscriber whose cursor is at least from and at most to. It drops the entries that it has had.
+type Takeover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_api_session_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Takeover) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Takeover) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4179,7 +4270,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4282,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4295,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *History) GetId() uint64 {
@@ -4238,7 +4329,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4341,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4354,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -4402,7 +4493,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4505,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4518,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{32}
+	return file_api_session_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -4837,7 +4928,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4940,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4953,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{33}
+	return file_api_session_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -4973,7 +5064,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5076,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5089,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{34}
+	return file_api_session_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -5099,7 +5190,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5202,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5215,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{35}
+	return file_api_session_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -5172,7 +5263,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5275,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5288,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{36}
+	return file_api_session_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -5247,7 +5338,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5350,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5314,7 +5405,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[38]
+	mi := &file_api_session_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5326,7 +5417,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[38]
+	mi := &file_api_session_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5540,7 +5631,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\xa1\x04\n" +
+	"\b_history\"\xbc\x04\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
@@ -5553,7 +5644,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1e\n" +
 	"\n" +
 	"may_spread\x18\x8e\x01 \x01(\bR\tmaySpread\x12\x17\n" +
-	"\x06spread\x18\x8f\x01 \x01(\bR\x06spread\x1a\x7f\n" +
+	"\x06spread\x18\x8f\x01 \x01(\bR\x06spread\x12\x19\n" +
+	"\astandby\x18\x90\x03 \x01(\bR\astandby\x1a\x7f\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -5663,7 +5755,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xd6\x10\n" +
+	"\x06_maker\"\xa3\x11\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5713,7 +5805,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
 	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
-	"\barriving\x18[ \x01(\bR\barriving\x12#\n" +
+	"\barriving\x18[ \x01(\bR\barriving\x12\x17\n" +
+	"\x06silent\x18\x90\x03 \x01(\tR\x06silent\x122\n" +
+	"\btakeover\x18\x91\x03 \x01(\v2\x15.tideline.v1.TakeoverR\btakeover\x12#\n" +
 	"\rtoken_revoked\x18] \x01(\bR\ftokenRevoked\x12#\n" +
 	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12%\n" +
 	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
@@ -5791,7 +5885,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +
-	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xa1\x02\n" +
+	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xc9\x02\n" +
 	"\x06Routes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -5801,7 +5895,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12*\n" +
 	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\x123\n" +
 	"\thistories\x18\xc8\x01 \x03(\v2\x14.tideline.v1.HistoryR\thistories\x12#\n" +
-	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\"6\n" +
+	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\x12&\n" +
+	"\x0eknows_standbys\x18\x90\x03 \x01(\bR\rknowsStandbys\".\n" +
+	"\bTakeover\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"6\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"\x83\x01\n" +
@@ -5974,7 +6072,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),                   // 0: tideline.v1.Code
 	(Restart)(0),                // 1: tideline.v1.Restart
@@ -6012,29 +6110,30 @@ var file_api_session_proto_goTypes = []any{
 	(*Instance)(nil),            // 33: tideline.v1.Instance
 	(*Instances)(nil),           // 34: tideline.v1.Instances
 	(*Routes)(nil),              // 35: tideline.v1.Routes
-	(*History)(nil),             // 36: tideline.v1.History
-	(*Route)(nil),               // 37: tideline.v1.Route
-	(*NodeStatus)(nil),          // 38: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),        // 39: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),         // 40: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),       // 41: tideline.v1.SegmentStatus
-	(*Loss)(nil),                // 42: tideline.v1.Loss
-	(*Subscribe_Part)(nil),      // 43: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),         // 44: tideline.v1.Order.Party
-	nil,                         // 45: tideline.v1.Response.CursorsEntry
-	nil,                         // 46: tideline.v1.Instance.MetaEntry
-	nil,                         // 47: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),              // 48: tideline.v1.RunAck
-	(*GroupRef)(nil),            // 49: tideline.v1.GroupRef
-	(*BackupPart_Page)(nil),     // 50: tideline.v1.BackupPart.Page
-	(*SetNamespaceRequest)(nil), // 51: tideline.v1.SetNamespaceRequest
-	(*Namespace)(nil),           // 52: tideline.v1.Namespace
-	(*BackupPart_Floor)(nil),    // 53: tideline.v1.BackupPart.Floor
-	(*Run)(nil),                 // 54: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 55: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 56: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 57: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 58: tideline.v1.Problem
+	(*Takeover)(nil),            // 36: tideline.v1.Takeover
+	(*History)(nil),             // 37: tideline.v1.History
+	(*Route)(nil),               // 38: tideline.v1.Route
+	(*NodeStatus)(nil),          // 39: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),        // 40: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),         // 41: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),       // 42: tideline.v1.SegmentStatus
+	(*Loss)(nil),                // 43: tideline.v1.Loss
+	(*Subscribe_Part)(nil),      // 44: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),         // 45: tideline.v1.Order.Party
+	nil,                         // 46: tideline.v1.Response.CursorsEntry
+	nil,                         // 47: tideline.v1.Instance.MetaEntry
+	nil,                         // 48: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),              // 49: tideline.v1.RunAck
+	(*GroupRef)(nil),            // 50: tideline.v1.GroupRef
+	(*BackupPart_Page)(nil),     // 51: tideline.v1.BackupPart.Page
+	(*SetNamespaceRequest)(nil), // 52: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 53: tideline.v1.Namespace
+	(*BackupPart_Floor)(nil),    // 54: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 55: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 56: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 57: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 58: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 59: tideline.v1.Problem
 }
 var file_api_session_proto_depIdxs = []int32{
 	9,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -6043,7 +6142,7 @@ var file_api_session_proto_depIdxs = []int32{
 	19, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
 	22, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
 	23, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	48, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	49, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
 	24, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
 	28, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
 	15, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
@@ -6063,59 +6162,60 @@ var file_api_session_proto_depIdxs = []int32{
 	21, // 23: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
 	18, // 24: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
 	18, // 25: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	43, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	49, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	44, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	50, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
 	21, // 28: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
-	42, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	43, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
 	27, // 30: tideline.v1.Admin.found:type_name -> tideline.v1.Order
 	27, // 31: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	50, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
-	42, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
+	51, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
+	43, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
 	25, // 34: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	40, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	51, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	52, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	44, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	41, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	52, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	53, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	45, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
 	30, // 39: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
 	3,  // 40: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
 	30, // 41: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
 	0,  // 42: tideline.v1.Response.code:type_name -> tideline.v1.Code
 	32, // 43: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 44: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	42, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
-	42, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
-	53, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	45, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	43, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
+	43, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
+	54, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	46, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
 	14, // 49: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
 	0,  // 50: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	54, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	55, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
 	35, // 52: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	38, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	39, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
 	29, // 54: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 55: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	26, // 56: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
-	7,  // 57: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
-	5,  // 58: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	46, // 59: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	33, // 60: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	37, // 61: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	36, // 62: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	39, // 63: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	40, // 64: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	42, // 65: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	47, // 66: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	55, // 67: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	26, // 68: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	56, // 69: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	57, // 70: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	58, // 71: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	41, // 72: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	42, // 73: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	36, // 55: tideline.v1.Response.takeover:type_name -> tideline.v1.Takeover
+	4,  // 56: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	26, // 57: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	7,  // 58: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
+	5,  // 59: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	47, // 60: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	33, // 61: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	38, // 62: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	37, // 63: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	40, // 64: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	41, // 65: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	43, // 66: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	48, // 67: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	56, // 68: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	26, // 69: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	57, // 70: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	58, // 71: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	59, // 72: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	42, // 73: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	43, // 74: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -6136,14 +6236,14 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

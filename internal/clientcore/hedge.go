@@ -111,8 +111,11 @@ func (s *Session) hedgeAll() {
 	for _, sh := range s.activeShards() {
 		sh.eachQueue((*writeQueue).hedge)
 		for _, t := range sh.tasks.items {
-			if c, ok := t.(*call); ok {
-				c.sendHedge()
+			switch t := t.(type) {
+			case *call:
+				t.sendHedge()
+			case *part:
+				t.hedge()
 			}
 		}
 	}
@@ -202,6 +205,20 @@ func (w *write) adoptHedge(l *link) bool {
 // successor soon turns that away, and w then ends as refused instead of unknown.
 func (w *write) awaitsHedge(r *api.Response) bool {
 	return !numbered(r.Code) && w.mayBeCleared() && slices.ContainsFunc(w.strays, func(st *stray) bool { return st.hedge })
+}
+
+// A part of a watch by prefix has no standby. So it leaves a writer that the nodes have missed, and waits at the successor.
+
+// mayHedge is false once the part has been turned away, since the writer may then be alive.
+func (p *part) mayHedge() bool {
+	writer, successor := p.shard.writer(), p.shard.successor
+	return p.u.choice == writerOnly && p.tries == 0 && successor != nil && writer.isShunned() && successor.link.healthy()
+}
+
+func (p *part) hedge() {
+	if p.bundle != nil && p.bundle.node == p.shard.writer() && p.mayHedge() {
+		p.move()
+	}
 }
 
 // A callHedge is the second attempt at a renewal or a look-up.

@@ -157,7 +157,7 @@ func (l *link) heard(now time.Duration) {
 // cancel ends a subscription. A node that is silent has probably failed, and every
 // client would otherwise spend a system call on it in the busiest moment of the failover.
 func (l *link) cancel(r *api.Request) {
-	if l.node.silent && l.owed {
+	if l.node.silent && (l.owed || l.node.isShunned()) {
 		l.cancellations = append(l.cancellations, r)
 	} else {
 		l.send(r)

@@ -30,9 +30,11 @@ type node struct {
 	lot      uint64 // its rank among the informants; see informants.go
 	// history is the one that it named when it was last dialled, or nil. See notices.go.
 	history *uint64
-	// lostShard is set until moveWatches runs. If it has lost all, it is shunned until a time, or until it speaks.
-	lostShard    bool
+	// shards counts those that it writes. Once it has lost all, or is said to be silent, it is shunned until a time, or until it speaks.
+	shards       int
 	shunnedUntil time.Duration
+	// wasFollowed is set once work that any replica can do has chosen it.
+	wasFollowed bool
 	hearing
 	detour
 	budget

@@ -68,6 +68,7 @@ type bundle struct {
 	left    int      // how many have not
 	dropped []uint32 // those that the node has yet to be told of
 	credit  int      // what the node may still send
+	isHedge bool // some of its parts wait for the node to take over
 	tries   int
 	sweptAt time.Duration // tells one sweep from the next
 }
@@ -162,6 +163,10 @@ func (u *PrefixSubscription) bundleHomeless() {
 		}
 		p.homeless = false
 		n, l := u.s.choose(p.shard, u.choice, p.rotation)
+		isHedge := p.mayHedge()
+		if isHedge {
+			n, l = p.shard.successor, p.shard.successor.link
+		}
 		if l == nil {
 			continue
 		}
@@ -171,6 +176,7 @@ func (u *PrefixSubscription) bundleHomeless() {
 		}
 		b := fresh[i]
 		b.parts, b.left, b.tries = append(b.parts, p), b.left+1, max(b.tries, p.tries)
+		b.isHedge = b.isHedge || isHedge
 		p.bundle, p.number, p.missed = b, uint32(len(b.parts)), 0
 	}
 	for _, b := range fresh {
@@ -192,7 +198,7 @@ func (b *bundle) subscribe() {
 		m.Parts = append(m.Parts, &api.Subscribe_Part{Shard: p.shard.id, Epoch: p.epoch, From: from, History: history})
 	}
 	b.link.subscriptions++
-	u.s.send(&b.attempt, b.node, b.link, nil, &api.Request{Subscribe: m})
+	u.s.send(&b.attempt, b.node, b.link, nil, &api.Request{Subscribe: m, Hedge: b.isHedge})
 }
 
 // steerable reports whether the node has the subscription. Until then it would ignore credit.

@@ -109,6 +109,7 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 // mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
 func (s *Session) mergeRoutes(r *api.Routes) {
 	s.knowsHeaders = s.knowsHeaders || r.KnowsHeaders
+	s.knowsStandbys = s.knowsStandbys || r.KnowsStandbys
 	if s.shards == nil {
 		s.cluster, s.histories, s.maxEventBytes = r.Cluster, r.Histories, int(r.MaxEventBytes)
 		s.shards = make([]shard, r.ShardCount)
@@ -142,6 +143,9 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 			s.reroute(sh, route.Epoch, replicas, now)
 		}
 	}
+	if slices.ContainsFunc(s.nodes, (*node).isWatchedInVain) {
+		s.moveWatchesSoon(now)
+	}
 	for _, m := range s.groupMembers.items {
 		m.findNodes()
 	}
@@ -174,11 +178,11 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
 	writer := sh.writer()
+	if writer != before {
+		s.noteNewWriter(before, writer, now)
+	}
 	if writer == nil {
 		return
-	}
-	if before != nil && writer != before {
-		s.vigil.rushEnds, before.lostShard = now+failoverRush, true
 	}
 	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
 		s.revive(writer)
@@ -197,13 +201,41 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 	}
 	sh.eachQueue((*writeQueue).redirect)
 	for _, t := range sh.tasks.items {
-		if _, isWatch := t.(swept); isWatch && before != nil {
-			sh.watchesMove = true
-		} else {
+		u, _ := t.(*Subscription)
+		switch _, isWatch := t.(swept); {
+		case !isWatch || before == nil:
 			t.redirect()
+		case u == nil || !u.followStandby():
+			sh.watchesMove = true
+			s.moveWatchesSoon(now)
 		}
 	}
-	if before != nil && !s.watchesMove.armed {
+}
+
+// noteNewWriter shuns a node that has lost all its shards, and so has probably failed. It stays in the routes
+// as a follower for a while, so nothing else would take watches off it, or keep crowded ones away.
+func (s *Session) noteNewWriter(before, writer *node, now time.Duration) {
+	if writer != nil {
+		writer.shards++
+	}
+	if before == nil {
+		return
+	}
+	s.vigil.rushEnds = now + failoverRush
+	if before.shards--; before.shards == 0 {
+		before.shunnedUntil = now + shunFor
+	}
+}
+
+func (n *node) isShunned() bool { return n.shunnedUntil != 0 && n.s.world.Now() < n.shunnedUntil }
+
+// isWatchedInVain reports whether some watch may have chosen a follower that is shunned.
+func (n *node) isWatchedInVain() bool {
+	return n.isShunned() && n.link != nil && n.link.subscriptions > 0 && n.wasFollowed
+}
+
+func (s *Session) moveWatchesSoon(now time.Duration) {
+	if !s.watchesMove.armed {
 		s.timers.set(&s.watchesMove, now+s.jitter(min(5*s.usualWait/2, watchesFollow)))
 	}
 }
@@ -217,28 +249,13 @@ func (s *Session) noteWait(took time.Duration) {
 // moveWatches has the watches follow the routes that have changed since it last ran. It runs one or two usual
 // waits after the change, so that in a loaded cluster the appends which were held up get the CPUs first.
 func (s *Session) moveWatches() {
-	all := s.shunFailed()
+	all := slices.ContainsFunc(s.nodes, (*node).isWatchedInVain)
 	for _, sh := range s.activeShards() {
 		if all || sh.watchesMove {
 			sh.redirectWatches()
 		}
 	}
 }
-
-// shunFailed is for the nodes that have lost all their shards, and so have probably failed. They stay in the
-// routes as followers for a while, so nothing else would take watches off them, or keep crowded ones away.
-func (s *Session) shunFailed() (watched bool) {
-	for _, n := range s.nodes {
-		if n.lostShard && !s.isWriter(n) {
-			n.shunnedUntil = s.world.Now() + shunFor
-			watched = watched || (n.link != nil && n.link.subscriptions > 0)
-		}
-		n.lostShard = false
-	}
-	return watched
-}
-
-func (n *node) isShunned() bool { return n.shunnedUntil != 0 && n.s.world.Now() < n.shunnedUntil }
 
 func (sh *shard) redirectWatches() {
 	sh.watchesMove = false
@@ -249,14 +266,7 @@ func (sh *shard) redirectWatches() {
 	}
 }
 
-func (s *Session) isWriter(n *node) bool {
-	for i := range s.shards {
-		if s.shards[i].writer() == n {
-			return true
-		}
-	}
-	return false
-}
+func (s *Session) isWriter(n *node) bool { return n.shards > 0 }
 
 // A choice says which of a shard's replicas some work may use.
 type choice uint8
@@ -287,6 +297,7 @@ func (s *Session) choose(sh *shard, c choice, rotation int) (*node, *link) {
 			continue
 		}
 		if l := s.reach(n); l.healthy() {
+			n.wasFollowed = true
 			return n, l
 		}
 		if c == preferFollower && n.link != nil && n.link.state == dialling && n.failures == 0 {

@@ -115,6 +115,7 @@ type Session struct {
 	version       uint64         // of the list of members
 	maxEventBytes int
 	knowsHeaders  bool
+	knowsStandbys bool
 	shards        []shard
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given
@@ -152,6 +153,7 @@ type Session struct {
 	leases       roster[*Lease]
 	groupMembers roster[*Member]
 	sweep        timer // armed while there are subscriptions
+	standbysLeft int   // how many more the sweep may place
 	stalls       stalls
 
 	longestTTL time.Duration // of the leases since there were last none
@@ -220,6 +222,8 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 		l.setSpacing(time.Duration(*r.SpacingUs) * time.Microsecond)
 	case r.RationedBy != "":
 		s.onRationed(r.RationedBy)
+	case r.Silent != "":
+		s.onSilent(r.Silent)
 	case r.Arriving:
 		l.arrivingAt = s.world.Now()
 	default:

@@ -1,6 +1,9 @@
 package clientcore
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A node is silent when it owes an answer and has sent nothing for the session's patience, or when
 // the way to it has broken. Work that waits for a silent node is hedged (hedge.go). Silence is judged
@@ -112,6 +115,22 @@ func (s *Session) checkSilence(now time.Duration) {
 	}
 	if found {
 		s.hedgeAll()
+	}
+}
+
+// onSilent takes a node's word that the cluster has lost touch with a writer, and has room for hedges.
+// That comes sooner than the session's own patience runs out, unless its work has waited from the start.
+func (s *Session) onSilent(addr string) {
+	i := slices.IndexFunc(s.nodes, func(n *node) bool { return n.addr == addr })
+	if i < 0 || s.nodes[i].shards == 0 || s.nodes[i].isShunned() {
+		return
+	}
+	n, now := s.nodes[i], s.world.Now()
+	n.silent, n.shunnedUntil = true, now+shunFor
+	s.vigil.alarmEnds, s.hedges.welcomeUntil = now+failoverRush, now+hedgeWelcome
+	s.hedgeAll()
+	if n.isWatchedInVain() {
+		s.moveWatchesSoon(now)
 	}
 }
 

@@ -63,6 +63,9 @@ type Subscription struct {
 	credit int // what the node may still send; negative if it overdrew
 	tries  int
 	rest   timer
+
+	standby standby
+	joining joining
 }
 
 // Subscribe starts a subscription.
@@ -94,7 +97,7 @@ func (u *Subscription) Consumed(cost int) {
 // answer, since a node drops credit for a subscription that it has yet to start.
 func (u *Subscription) topUp() {
 	room := u.config.Window - u.held - u.credit
-	if u.link != nil && !u.awaited && room > 0 && room >= u.config.Window/2 {
+	if u.link != nil && !u.awaited && u.joining != awaitsTakeover && room > 0 && room >= u.config.Window/2 {
 		u.credit += room
 		u.link.send(&api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Credit: uint32(room)})
 	}
@@ -105,6 +108,7 @@ func (u *Subscription) Cancel() {
 	if u.deliver != nil {
 		u.deliver = nil
 		u.unsubscribe()
+		u.dropStandby()
 		u.s.timers.stop(&u.rest)
 		u.shard.tasks.remove(u)
 	}
@@ -125,7 +129,7 @@ func (u *Subscription) resume() {
 	if l == nil {
 		return
 	}
-	u.credit, u.missed = u.config.Window-u.held, 0
+	u.credit, u.missed, u.joining = u.config.Window-u.held, 0, joined
 	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit), CountsHeaders: true, Pages: true, Subset: u.config.Subset}
 	subscribe.MaySpread, subscribe.Spread = u.choice == writerOnly && !u.crowded, u.crowded
 	if u.crowded && n != u.shard.writer() && !l.hasCrowd {
@@ -139,8 +143,15 @@ func (u *Subscription) resume() {
 
 func (u *Subscription) onAnswer(r *api.Response) {
 	switch {
-	case r.Code == api.Code_OK:
+	case r.Code == api.Code_OK && u.joining == joined:
 		u.advance(r)
+	case r.Code == api.Code_OK:
+		if news := u.join(r); news != nil {
+			u.advance(news)
+		}
+	case u.joining != joined && !retryable(r.Code): // It may be about records from before the cursor.
+		u.detach()
+		u.resume()
 	case r.Code == api.Code_CROWDED:
 		u.detach()
 		u.crowded, u.rotation = true, u.s.world.Rand.IntN(1<<16)
@@ -187,6 +198,9 @@ func Staleness(r *api.Response) time.Duration {
 }
 
 func (u *Subscription) linkLost(l *link) {
+	if u.standby.link == l {
+		u.dropStandby()
+	}
 	if u.link == l {
 		u.detach()
 		u.spread()
@@ -248,6 +262,7 @@ func (u *Subscription) sweep() {
 		u.move()
 		u.s.widen()
 	}
+	u.keepStandby()
 }
 
 // expectsMarks reports whether a subscription's silence on l says something against its node.
@@ -265,6 +280,7 @@ func (s *Session) armSweep() {
 // sweepSubscriptions moves the subscriptions that have gone quiet on a link that
 // has not. It counts sweeps, not time, so a pause of our own counts only once.
 func (s *Session) sweepSubscriptions() {
+	s.standbysLeft = standbysPerSweep
 	s.eachTask(func(t task) {
 		if u, ok := t.(swept); ok {
 			u.sweep()

@@ -64,6 +64,7 @@ var (
 var (
 	Forwarded     = branch("request_forwarded")
 	HedgeServed   = branch("hedge_served")
+	StandbyBegun  = branch("standby_begun")
 	HedgeNeedless = branch("hedge_needless")
 	ChannelClosed = branch("channel_closed")
 )

@@ -47,7 +47,7 @@ func (set *Set) startParts() {
 		b.begun++
 		set.startingBundles = append(set.startingBundles, b)
 		set.shards.Serve(b.session, &api.Request{
-			Id: b.request.Id, Shard: p.Shard, Epoch: p.Epoch,
+			Id: b.request.Id, Shard: p.Shard, Epoch: p.Epoch, Hedge: b.request.Hedge,
 			Subscribe: &api.Subscribe{Filter: whole.Filter, From: p.From, History: p.History, CountsHeaders: true, Pages: whole.Pages},
 		})
 	}

@@ -38,6 +38,7 @@ type pushes struct {
 	// covered is the routes' movedAt that a push has been planned for, and
 	// eagerHave the changedAt that the eager sessions have been told of.
 	covered, eagerHave stamp
+	alarm              alarm
 }
 
 // A pushRound visits the sessions from the last to the first, so that it misses none when some close.
@@ -58,6 +59,8 @@ type informing struct {
 	behind []shardmap.NodeID
 	// hedgeServed is set from when this node serves a hedge until the session's next answer.
 	hedgeServed bool
+	// alarmed is the number of the last alarm that it was told of.
+	alarmed uint32
 }
 
 // PushRoutesAtOnce has the session hear of every new route in the turn that brings it. That
@@ -95,7 +98,11 @@ func (s *Session) NoteServedHedge() { s.hedgeServed = true }
 
 // noteAnswer has routes follow an answer, in the same packet, if the client's are old.
 func (s *Session) noteAnswer(code api.Code) {
-	switch p := &s.set.pushes; {
+	p := &s.set.pushes
+	if s.owesAlarm() {
+		p.alarm.answered = append(p.alarm.answered, s)
+	}
+	switch {
 	case code == api.Code_MOVED || code == api.Code_INTERRUPTED:
 		p.misled = append(p.misled, s)
 	case s.hedgeServed:
@@ -126,6 +133,7 @@ func (set *Set) planPush(at time.Duration) {
 // PushRoutes tells the sessions that are due for it. It returns when it has more to do, or 0.
 func (set *Set) PushRoutes(now time.Duration) (next time.Duration) {
 	p := &set.pushes
+	next = set.soundAlarm(now)
 	for _, s := range p.misled {
 		s.UpdateRoutes()
 	}
@@ -139,7 +147,7 @@ func (set *Set) PushRoutes(now time.Duration) (next time.Duration) {
 	}
 	switch {
 	case p.covered == set.routes.movedAt && p.rounds == [2]pushRound{}:
-		return 0
+		return next
 	case set.store.Retiring(): // The process is about to exit, so there is no time for a pace.
 		p.covered, p.rounds = set.routes.movedAt, [2]pushRound{}
 		set.updateSessions(func(s *Session) bool { return !s.quiet })
@@ -147,23 +155,23 @@ func (set *Set) PushRoutes(now time.Duration) (next time.Duration) {
 		set.planPush(now + timing.OthersPushAfter) // A writer that handed over in good health may have failed since.
 	}
 	for rank := range p.rounds {
-		if due := set.continuePush(rank, now); due != 0 {
+		tell := func(s *Session) bool { return !s.quiet && s.rank() <= rank && s.updateWriters() }
+		if due := set.continueRound(&p.rounds[rank], now, tell); due != 0 {
 			next = min(cmp.Or(next, due), due)
 		}
 	}
 	return next
 }
 
-// continuePush takes a round's next step, if that is due. It returns when the one after is, or 0.
-func (set *Set) continuePush(rank int, now time.Duration) time.Duration {
-	round := &set.pushes.rounds[rank]
+// continueRound takes a round's next step, if that is due. It returns when the one after is, or 0. tell reports whether it has sent anything.
+func (set *Set) continueRound(round *pushRound, now time.Duration, tell func(*Session) bool) time.Duration {
 	if round.beginAt != 0 && now >= round.beginAt {
 		round.beginAt, round.left = 0, len(set.sessions)
 	}
 	if round.left = min(round.left, len(set.sessions)); round.left > 0 && now >= round.stepAt {
 		round.stepAt = now + timing.RoutePushStep
 		for told := 0; round.left > 0 && told < pushesPerStep; round.left-- {
-			if s := set.sessions[round.left-1]; !s.quiet && s.rank() <= rank && s.updateWriters() {
+			if tell(set.sessions[round.left-1]) {
 				told++
 			}
 		}

@@ -131,6 +131,7 @@ func (r *routes) message(u update) *flat.Shared {
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
 	routes := &api.Routes{KnowsHeaders: true, Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
+	routes.KnowsStandbys = m.ClusterVersion() >= api.ClusterVersion4
 	for _, h := range m.Histories {
 		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
 	}

@@ -4,9 +4,9 @@
 // One that names another node goes to the relay instead (forwarding.go), and is served there (relayed.go). A session also has:
 //
 //   - its token, and its producers' ids (caller.go), and its budget of memory (budget.go);
-//   - the routes that its client lacks (routes.go), and when it hears of them (push.go);
+//   - the routes that its client lacks (routes.go), and when it hears of them (push.go), or of a silent writer (alarm.go);
 //   - its credit for appends, under overload (rationing.go), and the spacing of its packets (spacing.go);
-//   - its subscriptions and their progress marks (subscriptions.go, bundles.go, groups.go);
+//   - its subscriptions and their progress marks (subscriptions.go, bundles.go, groups.go, standby.go);
 //   - large answers that wait for room in its connection (congestion.go), and go in pages (transfers.go).
 //
 // The driver calls Handle and Close on a Session, and whoever serves a request calls Send or Fail.
@@ -15,6 +15,7 @@ package session
 
 import (
 	"cmp"
+	"container/list"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -40,6 +41,11 @@ type Shards interface {
 	PrefetchWrite(q *prefetch.Queue, shard uint32, producer uint64)
 	// Progress returns how far the node has applied the shard that a ping is about, and how stale that is, or zeros.
 	Progress(ping *api.Request) (next, stalenessUs uint64)
+	// MayStandBy reports whether this node may be the next writer of a standby's shard. It then calls EndStandbys when it is, or can't be.
+	MayStandBy(r *api.Request) bool
+	// TakeOver begins a standby of which MayTakeOver has just been true.
+	MayTakeOver(b *Standby) bool
+	TakeOver(b *Standby, conn watch.Conn) *watch.Subscription
 }
 
 // A Node is the rest of what sessions need of the node that they are on.
@@ -97,6 +103,7 @@ type Set struct {
 	byTurns []*byTurns
 	// startingBundles has those with parts that have yet to go to their shards.
 	startingBundles []*bundle
+	standbys        standbys
 	marking         marking
 	routes          routes
 	pushes          pushes
@@ -124,6 +131,7 @@ func NewSet(c Config) *Set {
 		relay: c.Relay, toRelay: c.ToRelay, toNode: c.ToNode, watches: c.Watches, groups: c.Groups,
 		pageRecords: c.PageRecords, budgetOf: c.Budget, onForwarded: c.Forwarded,
 		rationing: rationing{writeLag: c.WriteLag}, snapshotBytes: map[access.Tenant]int{},
+		standbys: standbys{byShard: map[uint32]*list.List{}},
 	}
 }
 
@@ -143,12 +151,14 @@ func (set *Set) NoteTick(now time.Duration) { set.tickedAt = now }
 func (set *Set) Continue(now time.Duration) {
 	set.cancelAbandoned()
 	set.startParts()
+	set.continueStandbys(now)
 	set.answerWaitingReads(now)
 }
 
 // EndTurn renews what each turn may send. It returns when Continue has more to do, or 0.
 func (set *Set) EndTurn(now time.Duration) (next time.Duration) {
 	clear(set.snapshotBytes)
+	next = set.standbysDueAt(now)
 	if len(set.startingBundles) > 0 {
 		next = now + timing.CatchUpStep
 	}

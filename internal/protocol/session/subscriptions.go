@@ -27,6 +27,8 @@ type subscription struct {
 	started feed
 	// bundle is started again, if it has parts. Those give back their shares of the budget themselves.
 	bundle *bundle
+	// standby is set while it is one.
+	standby *Standby
 }
 
 // A feed is a subscription that has started.
@@ -73,13 +75,16 @@ type marking struct {
 // subscribe takes a subscription that has been checked.
 func (s *Session) subscribe(r *api.Request) {
 	s.cancel(r.Id)
+	if r.Subscribe.Standby {
+		s.standBy(r)
+		return
+	}
 	if !s.takeSubscriptions(r.Subscribe.Shards()) {
 		s.Fail(r, api.Code_DENIED, tooManyWatches)
 		return
 	}
 	sub := &subscription{id: r.Id, filter: r.Subscribe.Filter}
-	s.subscriptions.byID[r.Id] = s.subscriptions.line.PushBack(sub)
-	s.set.marking.stops++
+	s.addSubscription(sub)
 	if r.Subscribe.Filter.GetKind() == api.Filter_GROUP {
 		s.seat(r, sub)
 		return
@@ -93,6 +98,11 @@ func (s *Session) subscribe(r *api.Request) {
 	s.subscriptions.parts += sub.bundle.Len()
 }
 
+func (s *Session) addSubscription(sub *subscription) {
+	s.subscriptions.byID[sub.id] = s.subscriptions.line.PushBack(sub)
+	s.set.marking.stops++
+}
+
 func (s *Session) watchConn() watch.Conn {
 	if s.HasToken() {
 		return tokensWatch{s}
@@ -103,7 +113,7 @@ func (s *Session) watchConn() watch.Conn {
 // Awaiting returns where the answers to a subscription to one shard go, or nil if it has been cancelled.
 func (s *Session) Awaiting(r *api.Request) watch.Conn {
 	switch sub := s.subscriptions.find(r.Id); {
-	case s.closed || sub == nil || sub.filter != r.Subscribe.Filter:
+	case s.closed || sub == nil || sub.standby != nil || sub.filter != r.Subscribe.Filter:
 	case sub.started == nil:
 		return s.watchConn()
 	case sub.bundle != nil && !sub.bundle.partFor(r).Ended():
@@ -143,10 +153,13 @@ func (s *Session) cancel(id uint64) {
 	if sub.started != nil {
 		sub.started.Cancel()
 	}
-	if sub.bundle == nil {
-		s.giveSubscriptions(1)
-	} else {
+	switch {
+	case sub.standby != nil:
+		s.set.standbys.remove(sub.standby)
+	case sub.bundle != nil:
 		s.subscriptions.parts -= sub.bundle.Len()
+	default:
+		s.giveSubscriptions(1)
 	}
 	s.subscriptions.line.Remove(s.subscriptions.byID[id])
 	delete(s.subscriptions.byID, id)

@@ -49,6 +49,9 @@ type shard struct {
 	timersAdopted uint64
 	// hasCrowd is set on a follower once it has taken watchers off the writer.
 	hasCrowd bool
+	// tookOver is set from when this node serves as the writer until it is none. unsettled is the hub's from then. See standby.go.
+	tookOver  bool
+	unsettled record.Range
 	// attested is the last that a writer of the shard has said about expiry, and lastWarning
 	// is the last that had a reason.
 	attested, lastWarning attestation
@@ -109,6 +112,7 @@ func (s *shard) Changed() {
 		s.targets = nil // Another writer may have changed them.
 		s.takeUpLeases()
 	}
+	s.followRole()
 	s.leadMachines()
 	s.leaveFork()
 	if !s.IsReplica() {

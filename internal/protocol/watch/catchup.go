@@ -32,7 +32,6 @@ func (w *Watches) schedule(s *Subscription) {
 
 // Sweep queues the stalled subscriptions again, and drops the pages that nobody wants.
 func (w *Watches) Sweep() {
-	w.sweeps++
 	w.Slabs.ReleaseRecords()
 	w.enqueueAll(&w.stalled)
 	if !w.served {

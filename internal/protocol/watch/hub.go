@@ -12,6 +12,7 @@
 //
 // A subscription to a prefix is a Bundle, with a part in each of its shards (bundle.go).
 // One to some state begins with a snapshot (snapshot.go), and one to a subset has nothing else (subset.go).
+// After a failover, one resumes with as little reading as it can (quiet.go, tags.go), or was standing by (standby.go).
 package watch
 
 import (
@@ -70,7 +71,7 @@ func (h *Hub) Alike(f record.Filter) int { return h.alike[f] }
 func (h *Hub) Publish(e record.Entry) {
 	x := h.live
 	x.next = e.Offset + 1
-	h.touched.note(e, h.watches.sweeps)
+	h.touched.note(e, h.watches.flushedAt)
 	var entry published
 	offer := func(class record.Class, name []byte) {
 		newest := x.newest.Get(keyOf(class, name))

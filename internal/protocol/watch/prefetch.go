@@ -18,7 +18,8 @@ const prefetchedSubscriptions = 64
 // Prefetch implements prefetch.Target.
 func (h *Hub) Prefetch(q *prefetch.Queue) {
 	prefetch.Visit(q, h, func(h *Hub, q *prefetch.Queue, _ uint64) {
-		prefetch.Slice(h.touched.newer[max(len(h.touched.newer), 1)-1:])
+		tags := h.touched.tags.newer.tags
+		prefetch.Slice(tags[max(len(tags), 1)-1:])
 		prefetch.Visit(q, h.live, (*index).prefetchSlot, keyOf(record.All, nil))
 	}, 0)
 }

@@ -45,6 +45,8 @@ type Subscription struct {
 	id        uint64
 	filter    record.Filter
 	credit    *allowance
+	// preface is set from TakeOver until Announce.
+	preface *api.Takeover
 
 	// audience is nil while the subscription is behind, and next is then its cursor.
 	audience *audience
@@ -182,6 +184,7 @@ func (s *Subscription) fallBehind() { s.fallBehindAt(s.cursor()) }
 
 // fallBehindAt leaves the records from next on to be read from the log.
 func (s *Subscription) fallBehindAt(next record.Offset) {
+	s.Announce()
 	s.leaveAudience()
 	s.next = next
 	s.flushTo(next)
@@ -224,6 +227,7 @@ func (s *Subscription) flushTo(next record.Offset) {
 	if len(s.batch) == 0 {
 		return
 	}
+	s.Announce()
 	slabs, entries, bytes := &s.hub.watches.Slabs, s.batch, s.batchBytes
 	if s.batchBytes = 0; cap(s.batch) > keptBatch {
 		s.batch = nil
@@ -253,6 +257,7 @@ func (s *Subscription) Mark() {
 		return
 	}
 	s.settle()
+	s.Announce()
 	s.conn.Send(s.position())
 }
 

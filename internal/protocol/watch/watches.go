@@ -41,8 +41,8 @@ type Watches struct {
 	visits int
 	// served says that one of them has been served since the last Sweep.
 	served bool
-	// sweeps counts the calls of Sweep.
-	sweeps uint64
+	// flushedAt is the time of the last Flush.
+	flushedAt time.Duration
 }
 
 // New returns a node's watches.
@@ -56,6 +56,7 @@ func (w *Watches) Len() int { return w.count }
 // Flush sends the live subscriptions their batches.
 // It returns when it has more to do, or 0.
 func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
+	w.flushedAt = now
 	w.doChores()
 	w.turn, w.visits = w.turn+1, 0
 	gap := min(max(commitWait, timing.ShortestBatchGap), timing.LongestBatchGap)

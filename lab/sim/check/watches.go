@@ -108,6 +108,10 @@ func (x *Exchange) delivered(r *api.Response, asOf time.Duration) {
 	if x.request.Subscribe.Filter.GetKind() == api.Filter_GROUP {
 		return // See groups.go.
 	}
+	if t := r.Takeover; t != nil { // The standby must then serve the lowest cursor that it names.
+		x.watches[0].started, x.watches[0].cursor = true, t.From
+		return
+	}
 	for i, advance := range r.Advances {
 		if w := x.watches[i]; advance > 0 {
 			w.Delivered(r.MarkFor(w.cursor+advance-1), asOf)
