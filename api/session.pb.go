@@ -545,7 +545,7 @@ type Request struct {
 	To string `protobuf:"bytes,22,opt,name=to,proto3" json:"to,omitempty"`
 	// With ping: the serial of a token, for token_revoked in the answer. It takes an admin's right.
 	TokenSerial *uint64 `protobuf:"varint,23,opt,name=token_serial,json=tokenSerial,proto3,oneof" json:"token_serial,omitempty"`
-	// With write, renew or lookup: this is a second attempt, sent to the shard's successor because the
+	// With write, renew, lookup or parts: this is a second attempt, sent to the shard's successor because the
 	// writer is silent. The node serves it only as the shard's writer. Until then it holds the request,
 	// and answers RETRY once it has heard from the writer, or has held it for half a second.
 	// With ping: asks whether the cluster has room for hedges. Send none after BUSY.
@@ -3292,7 +3292,7 @@ type Response struct {
 	Arriving bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
 	// With id 0: the cluster has lost touch with the writer at this address, and has room for hedges.
 	Silent string `protobuf:"bytes,400,opt,name=silent,proto3" json:"silent,omitempty"`
-	// A standby's first answer, which has nothing else. It may come up to a progress interval after the takeover.
+	// A standby's first answer, which has nothing else. It comes just before its first entries or mark.
 	Takeover *Takeover `protobuf:"bytes,401,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// With the answer to a ping that has a token_serial: the node knows that this token is revoked.
 	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`

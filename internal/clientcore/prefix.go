@@ -68,7 +68,7 @@ type bundle struct {
 	left    int      // how many have not
 	dropped []uint32 // those that the node has yet to be told of
 	credit  int      // what the node may still send
-	isHedge bool // some of its parts wait for the node to take over
+	isHedge bool     // some of its parts wait for the node to take over
 	tries   int
 	sweptAt time.Duration // tells one sweep from the next
 }

@@ -17,9 +17,9 @@ import (
 const (
 	// mostStandbys bounds those of a node, and tokens share it. They are not charged to their watches' budgets until they begin.
 	mostStandbys = 1 << 17
-	// standbysPerTurn bounds how many a turn begins, and announcementsPerStep the quiet ones that are announced in a timing.RoutePushStep.
-	standbysPerTurn      = 128
-	announcementsPerStep = 8
+	// standbysPerTurn bounds how many a turn begins, and firstMarksPerStep how many get their first marks in a timing.RoutePushStep.
+	standbysPerTurn   = 128
+	firstMarksPerStep = 8
 )
 
 // A Standby is a subscription that waits for this node to become its shard's writer.
@@ -32,6 +32,8 @@ type Standby struct {
 	Pages   bool
 	// place is in its shard's list.
 	place *list.Element
+	// started is nil until it begins.
+	started *watch.Subscription
 }
 
 // standbys are those of one node.
@@ -41,9 +43,9 @@ type standbys struct {
 	held    fairshare.Account
 	// due has the shards whose standbys are to begin, or to be turned away.
 	due []uint32
-	// unannounced has those that have begun, and may have sent nothing yet. The next few are announced at announceAt.
-	unannounced []*watch.Subscription
-	announceAt  time.Duration
+	// unmarked has those that have begun, and may have sent nothing yet. The next few get a progress mark at markAt.
+	unmarked []*Standby
+	markAt   time.Duration
 }
 
 // standBy takes a subscription with Standby. It is answered only if it is turned away.
@@ -86,15 +88,17 @@ func (set *Set) continueStandbys(now time.Duration) {
 			all.due = all.due[1:]
 		}
 	}
-	if len(all.unannounced) == 0 || now < all.announceAt {
+	if len(all.unmarked) == 0 || now < all.markAt {
 		return
 	}
-	some := all.unannounced[:min(len(all.unannounced), announcementsPerStep)]
-	for _, sub := range some {
-		sub.Announce()
+	some := all.unmarked[:min(len(all.unmarked), firstMarksPerStep)]
+	for _, b := range some {
+		if s := b.Session; !s.Congested() && !s.TokenIsStale() {
+			b.started.Mark()
+		}
 	}
 	clear(some)
-	all.unannounced, all.announceAt = all.unannounced[len(some):], now+timing.RoutePushStep
+	all.unmarked, all.markAt = all.unmarked[len(some):], now+timing.RoutePushStep
 }
 
 // endStandby makes b a subscription like any other, or turns it away.
@@ -106,12 +110,13 @@ func (set *Set) endStandby(b *Standby, now time.Duration) {
 		return
 	}
 	all.remove(b)
-	sub, started := s.subscriptions.find(b.ID), set.shards.TakeOver(b, s.watchConn())
-	sub.standby, sub.started = nil, started
-	if len(all.unannounced) == 0 {
-		all.announceAt = now + timing.AnnounceAfter
+	b.started = set.shards.TakeOver(b, s.watchConn())
+	sub := s.subscriptions.find(b.ID)
+	sub.standby, sub.started = nil, b.started
+	if len(all.unmarked) == 0 {
+		all.markAt = now + timing.FirstMarksAfter
 	}
-	all.unannounced = append(all.unannounced, started)
+	all.unmarked = append(all.unmarked, b)
 }
 
 // standbysDueAt returns when continueStandbys has more to do, or 0.
@@ -119,8 +124,8 @@ func (set *Set) standbysDueAt(now time.Duration) time.Duration {
 	switch all := &set.standbys; {
 	case len(all.due) > 0:
 		return now + timing.CatchUpStep
-	case len(all.unannounced) > 0:
-		return all.announceAt
+	case len(all.unmarked) > 0:
+		return all.markAt
 	}
 	return 0
 }

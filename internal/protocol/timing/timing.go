@@ -150,8 +150,8 @@ const (
 	RoutePushStep = time.Millisecond
 	// OthersPushAfter is how long a client's second informant waits before it pushes the same routes.
 	OthersPushAfter = 100 * time.Millisecond
-	// AnnounceAfter is how long after a takeover the standbys with nothing to deliver begin to say so. See session/standby.go.
-	AnnounceAfter = 60 * time.Millisecond
+	// FirstMarksAfter is how long after a takeover its standbys begin to get progress marks. See session/standby.go.
+	FirstMarksAfter = 60 * time.Millisecond
 	// HedgeStay is how long a hedge is kept though its writer is heard. A client hedges a write only once, so one that
 	// was merely late when the writer failed would otherwise have to wait for the new route.
 	HedgeStay = 30 * time.Millisecond

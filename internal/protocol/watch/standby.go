@@ -25,7 +25,7 @@ func (s *Subscription) TakeOver(unsettled record.Range) {
 	s.preface = &api.Takeover{From: uint64(h.quietSince(s.filter, unsettled.From)), To: uint64(unsettled.To)}
 	if missed := h.skipUnmatched(s.filter, unsettled.From); missed < s.next {
 		s.next = missed
-		s.Announce()
+		s.announce()
 		h.watches.schedule(s)
 		return
 	}
@@ -41,8 +41,8 @@ func (h *Hub) quietSince(filter record.Filter, end record.Offset) record.Offset 
 	return t.tags.afterLast(end, patternOf(filter))
 }
 
-// Announce tells a standby's subscriber of the takeover, unless it has been told. That must come before any other answer but an error.
-func (s *Subscription) Announce() {
+// announce tells a standby's subscriber of the takeover, unless it has been told. That must come before any other answer but an error.
+func (s *Subscription) announce() {
 	if s.preface != nil && !s.ended {
 		s.conn.Send(&api.Response{Id: s.id, Takeover: s.preface})
 		s.preface = nil

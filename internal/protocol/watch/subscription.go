@@ -45,7 +45,7 @@ type Subscription struct {
 	id        uint64
 	filter    record.Filter
 	credit    *allowance
-	// preface is set from TakeOver until Announce.
+	// preface is set from TakeOver until announce.
 	preface *api.Takeover
 
 	// audience is nil while the subscription is behind, and next is then its cursor.
@@ -184,7 +184,7 @@ func (s *Subscription) fallBehind() { s.fallBehindAt(s.cursor()) }
 
 // fallBehindAt leaves the records from next on to be read from the log.
 func (s *Subscription) fallBehindAt(next record.Offset) {
-	s.Announce()
+	s.announce()
 	s.leaveAudience()
 	s.next = next
 	s.flushTo(next)
@@ -227,7 +227,7 @@ func (s *Subscription) flushTo(next record.Offset) {
 	if len(s.batch) == 0 {
 		return
 	}
-	s.Announce()
+	s.announce()
 	slabs, entries, bytes := &s.hub.watches.Slabs, s.batch, s.batchBytes
 	if s.batchBytes = 0; cap(s.batch) > keptBatch {
 		s.batch = nil
@@ -257,7 +257,7 @@ func (s *Subscription) Mark() {
 		return
 	}
 	s.settle()
-	s.Announce()
+	s.announce()
 	s.conn.Send(s.position())
 }
 

@@ -91,15 +91,31 @@ var clientHeuristics = []Heuristic{
 	{"quiet-watches", "after a failover a delivery waits for a read for each watch that has missed nothing",
 		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
 			{"protocol/watch/quiet.go", "return isByName(filter) &&", "return false && isByName(filter) &&"},
-			{"protocol/watch/quiet.go", "case isByName(filter):", "case false:"},
+			{"protocol/watch/tags.go", "case isByName(filter):", "case false:"},
 		}},
 	{"skip-events", "after a failover a watch by prefix reads all the events since its last mark",
 		story("TestAPrefixWatchResumesAtTheChangeThatItMissed"), []Edit{
-			{"protocol/watch/quiet.go", "case filter.Class == record.Prefix:", "case false:"},
+			{"protocol/watch/tags.go", "case filter.Class == record.Prefix:", "case false:"},
 		}},
 	{"skip-other-names", "after a failover a watch that has missed one event reads all the others since its last mark",
 		story("TestAWatchResumesAtTheEventThatItMissed"), []Edit{
-			{"protocol/watch/quiet.go", "case isByName(filter):", "case false:"},
+			{"protocol/watch/tags.go", "case isByName(filter):", "case false:"},
+		}},
+	{"standbys", "each watch of a failed writer costs a request and an answer, while its appends wait",
+		story("TestAWatchGoesOnAtTheSuccessor"), []Edit{
+			{"protocol/session/routes.go", "m.ClusterVersion() >= api.ClusterVersion4", "false"},
+		}},
+	{"first-marks", "a quiet watch that its standby doesn't serve finds that out after two seconds",
+		story("TestAWatchThatHasMissedMoreThanItsStandbySendsSubscribesAgain/quiet"), []Edit{
+			{"protocol/session/standby.go", "b.started.Mark()", ""},
+		}},
+	{"alarm", "each client waits out its patience and an inquiry, though the nodes have missed the writer",
+		story("TestAnAppendAfterTheNodesHaveMissedItsWriterIsHedgedAtOnce"), []Edit{
+			{"protocol/session/alarm.go", "set.raiseAlarm(now)", ""},
+		}},
+	{"hedge-parts", "a watch by prefix waits for the new routes, and then for its turn to move",
+		story("TestAWatchByPrefixWaitsAtTheSuccessor"), []Edit{
+			{"clientcore/hedge.go", "t.hedge()", ""},
 		}},
 	{"shun-failed", "a crowded watch goes to the node that has just failed, and waits there for 700 ms",
 		sessionTest("TestACrowdedWatchAvoidsTheWriterThatHasJustFailed"), []Edit{

@@ -15,9 +15,20 @@ import (
 
 // In these stories watches wait at a shard's successor, and nodes tell clients that a writer is silent.
 
+// connectedClient returns a client that has a link to each replica of shard 0.
+func (s *story) connectedClient() *sim.Client {
+	client := s.NewClient()
+	for range 20 {
+		watch := client.Subscribe(clientcore.WatchConfig{Filter: new(api.Filter), Follower: true})
+		s.until(watch.Current)
+		watch.Cancel()
+	}
+	return client
+}
+
 // standingBy returns a new client's watch, once that has left its standby.
 func (s *story) standingBy(filter *api.Filter) (*sim.Client, *sim.Watch) {
-	client := s.NewClient()
+	client := s.connectedClient()
 	watch := client.Watch(filter)
 	s.Run(api.ProgressInterval + 100*time.Millisecond)
 	return client, watch
@@ -31,7 +42,7 @@ func (s *story) expectDelivered(watch *sim.Watch, within time.Duration, events .
 	s.expect(slices.Equal(watch.Events(), events), "the watch got %q", watch.Events())
 }
 
-func TestAWatchGoesOnAtTheSuccessorWithoutARequest(t *testing.T) {
+func TestAWatchGoesOnAtTheSuccessor(t *testing.T) {
 	for _, filter := range []*api.Filter{{Kind: api.Filter_STREAM, Name: orders}, {Kind: api.Filter_SHARD}} {
 		t.Run(filter.Kind.String(), func(t *testing.T) {
 			s := beginApart(t, sim.Config{})
@@ -106,7 +117,7 @@ func TestAWatchWithAStandbyOutlivesOneWriterAfterAnother(t *testing.T) {
 
 func TestAStandbyOfAReaderThatHasStoppedSendsItNoMore(t *testing.T) {
 	s := beginApart(t, sim.Config{})
-	watch := s.client.Subscribe(clientcore.WatchConfig{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: orders}, Window: 1})
+	watch := s.connectedClient().Subscribe(clientcore.WatchConfig{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: orders}, Window: 1})
 	s.Run(api.ProgressInterval + 100*time.Millisecond)
 	watch.Stall()
 	s.save("first")
@@ -137,13 +148,13 @@ func TestACancelledWatchLeavesNoStandby(t *testing.T) {
 
 func TestAnAppendAfterTheNodesHaveMissedItsWriterIsHedgedAtOnce(t *testing.T) {
 	s := beginApart(t, sim.Config{})
-	s.save("first")
-	s.client.Watch(&api.Filter{Kind: api.Filter_STREAM, Name: orders})
-	s.Run(4 * time.Second) // It ranks its informants, and connects to the successor.
+	client := s.connectedClient()
+	client.Append(orders, "first").Must()
+	s.Run(4 * time.Second) // It ranks its informants.
 	held := s.stallFailover()
 	held.Wait()
 	s.Run(3 * time.Millisecond)
-	op := s.client.Append(orders, "second")
+	op := client.Append(orders, "second")
 	s.Run(2 * time.Millisecond)
 	held.Release()
 	op.Must()
@@ -152,9 +163,8 @@ func TestAnAppendAfterTheNodesHaveMissedItsWriterIsHedgedAtOnce(t *testing.T) {
 
 func TestAWatchByPrefixWaitsAtTheSuccessor(t *testing.T) {
 	s := beginApart(t, sim.Config{})
-	client := s.NewClient()
+	client := s.connectedClient()
 	watch := client.SubscribePrefix(clientcore.PrefixConfig{Filter: &api.Filter{Kind: api.Filter_STREAMS}}, func(record.ShardID) *uint64 { return nil })[0]
-	client.Subscribe(clientcore.WatchConfig{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: orders}, Follower: true})
 	s.Run(4 * time.Second)
 	held := s.stallFailover()
 	held.Wait()
