@@ -13400,7 +13400,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -13429,7 +13429,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					if postbytesIndex < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postbytesIndex > l {
+					if postbytesIndex > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = make([]byte, mapbyteLen)
@@ -14938,7 +14938,7 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -14967,7 +14967,7 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -16418,7 +16418,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -25346,7 +25346,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -25379,7 +25379,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postbytesIndex < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postbytesIndex > l {
+					if postbytesIndex > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = dAtA[iNdEx:postbytesIndex]
@@ -26903,7 +26903,7 @@ func (m *Instance) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -26936,7 +26936,7 @@ func (m *Instance) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -28407,7 +28407,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {

@@ -9837,7 +9837,7 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -9866,7 +9866,7 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -13946,7 +13946,7 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -13975,7 +13975,7 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -14470,7 +14470,7 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -14499,7 +14499,7 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -15972,7 +15972,7 @@ func (m *DiscoverRequest) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -16001,7 +16001,7 @@ func (m *DiscoverRequest) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -18744,7 +18744,7 @@ func (m *NodeSummary) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -26536,7 +26536,7 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -26569,7 +26569,7 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -30797,7 +30797,7 @@ func (m *Event) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -30830,7 +30830,7 @@ func (m *Event) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -31353,7 +31353,7 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -31386,7 +31386,7 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -32896,7 +32896,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -32929,7 +32929,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -35776,7 +35776,7 @@ func (m *NodeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
