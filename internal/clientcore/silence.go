@@ -127,7 +127,7 @@ func (s *Session) onSilent(addr string) {
 	}
 	n, now := s.nodes[i], s.world.Now()
 	n.silent, n.shunnedUntil = true, now+shunFor
-	s.vigil.alarmEnds, s.hedges.welcomeUntil = now+failoverRush, now+hedgeWelcome
+	s.vigil.alarmEnds, s.hedges.welcomeUntil = now+failoverRush, max(s.hedges.welcomeUntil, now+failoverRush)
 	s.hedgeAll()
 	if n.isWatchedInVain() {
 		s.moveWatchesSoon(now)

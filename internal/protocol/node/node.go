@@ -240,7 +240,7 @@ func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	var watchAt time.Duration
 	if n.log != nil {
-		n.log.ApplyCommitted()
+		n.log.ApplyCommitted(now)
 		n.shards.WriteCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}
@@ -282,7 +282,7 @@ func (n *Node) Flush() (next time.Duration) {
 	n.flushRelay()
 	n.targets.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
-	next = min(next, cmp.Or(n.sessions.ReleaseAnswers(now), next))
+	n.sessions.ReleaseAnswers(now)
 	next = min(next, cmp.Or(n.host.Bulk.Due(now), next))
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
@@ -343,6 +343,7 @@ func (n *Node) tick(now time.Duration) {
 	n.reach = n.findReach()
 	n.auth.Tick(now)
 	n.shards.TickLimits(now)
+	n.shards.FireTimers(now)
 	n.sessions.MarkProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
