@@ -4129,8 +4129,10 @@ type StatusResponse struct {
 	History string `protobuf:"bytes,200,opt,name=history,proto3" json:"history,omitempty"`
 	// Which formats the nodes may write. `tideline upgrade finish` raises it.
 	ClusterVersion uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By name. Empty if the nodes have no zones.
+	Zones         []*ZoneSummary `protobuf:"bytes,480,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -4282,6 +4284,67 @@ func (x *StatusResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetZones() []*ZoneSummary {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The zone's nodes have synced every write to a shard that was acknowledged over so long ago. Absent while
+	// that is unknown for some shard: its home there is silent or has just started, or it has none there.
+	BehindMs      *uint64 `protobuf:"varint,2,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneSummary) Reset() {
+	*x = ZoneSummary{}
+	mi := &file_api_tideline_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneSummary) ProtoMessage() {}
+
+func (x *ZoneSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneSummary.ProtoReflect.Descriptor instead.
+func (*ZoneSummary) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ZoneSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneSummary) GetBehindMs() uint64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as "disk_full". docs/monitoring.md lists the kinds, and more may be added.
@@ -4295,7 +4358,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4370,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4383,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Problem) GetKind() string {
@@ -4356,7 +4419,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4431,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4444,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HotStream) GetStream() string {
@@ -4419,7 +4482,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4494,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4507,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -4504,7 +4567,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4516,7 +4579,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4529,7 +4592,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -4603,7 +4666,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4678,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4691,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -4725,7 +4788,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4800,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4813,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -4977,7 +5040,7 @@ type TimerCounts struct {
 
 func (x *TimerCounts) Reset() {
 	*x = TimerCounts{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5052,7 @@ func (x *TimerCounts) String() string {
 func (*TimerCounts) ProtoMessage() {}
 
 func (x *TimerCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5065,7 @@ func (x *TimerCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerCounts.ProtoReflect.Descriptor instead.
 func (*TimerCounts) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TimerCounts) GetPending() uint64 {
@@ -5044,7 +5107,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5119,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5132,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupRequest) GetFormat() uint32 {
@@ -5098,7 +5161,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5173,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5186,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -5263,7 +5326,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5338,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5288,7 +5351,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Group) GetGroup() string {
@@ -5341,7 +5404,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5353,7 +5416,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5366,7 +5429,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 type ConsumeRequest struct {
@@ -5399,7 +5462,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5411,7 +5474,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5424,7 +5487,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -5537,7 +5600,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5612,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5625,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Batch) GetMember() string {
@@ -5645,7 +5708,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5720,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5733,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -5718,7 +5781,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5793,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +5806,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -5766,7 +5829,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +5841,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +5854,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -5844,7 +5907,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5856,7 +5919,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5869,7 +5932,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -5892,7 +5955,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5904,7 +5967,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5917,7 +5980,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -5978,7 +6041,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5990,7 +6053,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6003,7 +6066,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -6084,7 +6147,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6096,7 +6159,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6109,7 +6172,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -6163,7 +6226,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6175,7 +6238,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6188,7 +6251,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -6235,7 +6298,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6247,7 +6310,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6260,7 +6323,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -6288,7 +6351,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6300,7 +6363,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6313,7 +6376,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -6363,7 +6426,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6375,7 +6438,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6388,7 +6451,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -6421,7 +6484,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6433,7 +6496,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6446,7 +6509,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -6469,7 +6532,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6481,7 +6544,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6494,7 +6557,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -6534,7 +6597,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6546,7 +6609,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6559,7 +6622,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6653,7 +6716,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6665,7 +6728,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6678,7 +6741,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6725,7 +6788,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6737,7 +6800,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6750,7 +6813,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -6771,7 +6834,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +6846,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +6859,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -6829,7 +6892,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6841,7 +6904,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6854,7 +6917,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Value) GetKey() string {
@@ -6901,7 +6964,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6913,7 +6976,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6926,7 +6989,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -6965,7 +7028,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6977,7 +7040,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6990,7 +7053,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{76}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -7113,7 +7176,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7125,7 +7188,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7138,7 +7201,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{77}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -7246,7 +7309,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7258,7 +7321,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7271,7 +7334,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{78}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 type NamespacesRequest struct {
@@ -7284,7 +7347,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7296,7 +7359,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7309,7 +7372,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{79}
+	return file_api_tideline_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -7331,7 +7394,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7343,7 +7406,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7356,7 +7419,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{80}
+	return file_api_tideline_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -7403,7 +7466,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7415,7 +7478,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7428,7 +7491,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{81}
+	return file_api_tideline_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -7529,7 +7592,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7541,7 +7604,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7554,7 +7617,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -7605,7 +7668,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7617,7 +7680,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[90]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7630,7 +7693,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -7697,7 +7760,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7709,7 +7772,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[91]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7722,7 +7785,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -7772,7 +7835,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[92]
+	mi := &file_api_tideline_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7784,7 +7847,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[92]
+	mi := &file_api_tideline_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7797,7 +7860,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -7859,7 +7922,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[93]
+	mi := &file_api_tideline_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7871,7 +7934,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[93]
+	mi := &file_api_tideline_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7884,7 +7947,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -7992,7 +8055,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[94]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8004,7 +8067,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[94]
+	mi := &file_api_tideline_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8017,7 +8080,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -8072,7 +8135,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8084,7 +8147,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[95]
+	mi := &file_api_tideline_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8097,7 +8160,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -8174,7 +8237,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8186,7 +8249,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8199,7 +8262,7 @@ func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *ConsumeRequest_Resume) GetMember() string {
@@ -8241,7 +8304,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8253,7 +8316,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8266,7 +8329,7 @@ func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56, 1}
 }
 
 func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
@@ -8299,7 +8362,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8311,7 +8374,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8324,7 +8387,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -8372,7 +8435,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8384,7 +8447,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8397,7 +8460,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -8766,7 +8829,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06unsure\x18\x15 \x01(\bR\x06unsure\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xbb\x05\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xec\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -8790,7 +8853,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\x12(\n" +
-	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\"M\n" +
+	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x12/\n" +
+	"\x05zones\x18\xe0\x03 \x03(\v2\x18.tideline.v1.ZoneSummaryR\x05zones\"Q\n" +
+	"\vZoneSummary\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\tbehind_ms\x18\x02 \x01(\x04H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_ms\"M\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x12\n" +
@@ -9232,7 +9301,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
@@ -9280,66 +9349,67 @@ var file_api_tideline_proto_goTypes = []any{
 	(*LoadCursorResponse)(nil),          // 43: tideline.v1.LoadCursorResponse
 	(*StatusRequest)(nil),               // 44: tideline.v1.StatusRequest
 	(*StatusResponse)(nil),              // 45: tideline.v1.StatusResponse
-	(*Problem)(nil),                     // 46: tideline.v1.Problem
-	(*HotStream)(nil),                   // 47: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 48: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 49: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 50: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 51: tideline.v1.NodeSummary
-	(*TimerCounts)(nil),                 // 52: tideline.v1.TimerCounts
-	(*BackupRequest)(nil),               // 53: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 54: tideline.v1.BackupPart
-	(*Group)(nil),                       // 55: tideline.v1.Group
-	(*GroupChanged)(nil),                // 56: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 57: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 58: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 59: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 60: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 61: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 62: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 63: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 64: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 65: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 66: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 67: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 68: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 69: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 70: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 71: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 72: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 73: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 74: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 75: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 76: tideline.v1.Value
-	(*Values)(nil),                      // 77: tideline.v1.Values
-	(*Namespace)(nil),                   // 78: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 79: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 80: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 81: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 82: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 83: tideline.v1.ArchiveStatus
-	nil,                                 // 84: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                 // 85: tideline.v1.SetTimerRequest.HeadersEntry
-	nil,                                 // 86: tideline.v1.Timer.HeadersEntry
-	nil,                                 // 87: tideline.v1.Event.HeadersEntry
-	nil,                                 // 88: tideline.v1.Registration.MetaEntry
-	nil,                                 // 89: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 90: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 91: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 92: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 93: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 94: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 95: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 96: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 97: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 98: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 99: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 100: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 101: tideline.v1.LockQueue.Holder
+	(*ZoneSummary)(nil),                 // 46: tideline.v1.ZoneSummary
+	(*Problem)(nil),                     // 47: tideline.v1.Problem
+	(*HotStream)(nil),                   // 48: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 49: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 50: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 51: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 52: tideline.v1.NodeSummary
+	(*TimerCounts)(nil),                 // 53: tideline.v1.TimerCounts
+	(*BackupRequest)(nil),               // 54: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 55: tideline.v1.BackupPart
+	(*Group)(nil),                       // 56: tideline.v1.Group
+	(*GroupChanged)(nil),                // 57: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 58: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 59: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 60: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 61: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 62: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 63: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 64: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 65: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 66: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 67: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 68: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 69: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 70: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 71: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 72: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 73: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 74: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 75: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 76: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 77: tideline.v1.Value
+	(*Values)(nil),                      // 78: tideline.v1.Values
+	(*Namespace)(nil),                   // 79: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 80: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 81: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 82: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 83: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 84: tideline.v1.ArchiveStatus
+	nil,                                 // 85: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                 // 86: tideline.v1.SetTimerRequest.HeadersEntry
+	nil,                                 // 87: tideline.v1.Timer.HeadersEntry
+	nil,                                 // 88: tideline.v1.Event.HeadersEntry
+	nil,                                 // 89: tideline.v1.Registration.MetaEntry
+	nil,                                 // 90: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 91: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 92: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 93: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 94: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 95: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 96: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 97: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 98: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 99: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 100: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 101: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 102: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	84,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	85,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	30,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -9348,169 +9418,170 @@ var file_api_tideline_proto_depIdxs = []int32{
 	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
 	29,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
 	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	85,  // 10: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
+	86,  // 10: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
 	3,   // 11: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
 	3,   // 12: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
 	26,  // 13: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
-	86,  // 14: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
+	87,  // 14: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
 	28,  // 15: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
 	1,   // 16: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	30,  // 17: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	30,  // 18: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	87,  // 19: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	76,  // 20: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	88,  // 21: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	88,  // 19: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	77,  // 20: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	89,  // 21: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
 	30,  // 22: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
 	10,  // 23: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
 	35,  // 24: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
 	30,  // 25: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	89,  // 26: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	90,  // 26: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
 	28,  // 27: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
 	30,  // 28: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
 	3,   // 29: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	51,  // 30: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	46,  // 31: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	47,  // 32: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	78,  // 33: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	48,  // 34: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	49,  // 35: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	64,  // 36: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	50,  // 37: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	90,  // 38: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	83,  // 39: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	52,  // 40: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
-	91,  // 41: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	92,  // 42: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	95,  // 43: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	97,  // 44: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 45: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	93,  // 46: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	93,  // 47: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
-	98,  // 48: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	29,  // 49: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	100, // 50: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	63,  // 51: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	64,  // 52: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	65,  // 53: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	101, // 54: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 55: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 56: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	76,  // 57: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 58: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 59: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	78,  // 60: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	78,  // 61: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	94,  // 62: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	29,  // 63: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	96,  // 64: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	96,  // 65: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	96,  // 66: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	96,  // 67: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	78,  // 68: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	99,  // 69: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 70: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 71: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 72: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 73: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 74: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 75: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 76: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	27,  // 77: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	31,  // 78: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	35,  // 79: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	37,  // 80: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	37,  // 81: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	38,  // 82: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	35,  // 83: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	33,  // 84: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	34,  // 85: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	39,  // 86: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	39,  // 87: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	41,  // 88: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	42,  // 89: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 90: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 91: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 92: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 93: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	79,  // 94: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	81,  // 95: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	44,  // 96: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	53,  // 97: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	57,  // 98: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	59,  // 99: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	61,  // 100: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	55,  // 101: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	55,  // 102: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	55,  // 103: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	55,  // 104: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	66,  // 105: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	66,  // 106: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	66,  // 107: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	68,  // 108: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	68,  // 109: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	70,  // 110: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	70,  // 111: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	72,  // 112: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	73,  // 113: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	74,  // 114: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	75,  // 115: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	22,  // 116: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
-	23,  // 117: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
-	24,  // 118: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
-	10,  // 119: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 120: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 121: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 122: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 123: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 124: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 125: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	29,  // 126: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	32,  // 127: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	36,  // 128: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 129: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 130: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 131: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 132: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 133: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 134: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	40,  // 135: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	40,  // 136: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 137: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	43,  // 138: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 139: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 140: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 141: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 142: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	80,  // 143: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	82,  // 144: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	45,  // 145: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	54,  // 146: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	58,  // 147: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	60,  // 148: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	62,  // 149: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	56,  // 150: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	56,  // 151: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	56,  // 152: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	56,  // 153: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	67,  // 154: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	67,  // 155: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	67,  // 156: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	69,  // 157: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 158: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	71,  // 159: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	71,  // 160: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 161: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 162: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	76,  // 163: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	77,  // 164: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	10,  // 165: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
-	10,  // 166: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
-	25,  // 167: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
-	119, // [119:168] is the sub-list for method output_type
-	70,  // [70:119] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	52,  // 30: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	47,  // 31: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	48,  // 32: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	79,  // 33: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	49,  // 34: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	50,  // 35: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	46,  // 36: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
+	65,  // 37: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	51,  // 38: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	91,  // 39: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	84,  // 40: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	53,  // 41: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
+	92,  // 42: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	93,  // 43: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	96,  // 44: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	98,  // 45: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 46: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	94,  // 47: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	94,  // 48: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
+	99,  // 49: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	29,  // 50: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	101, // 51: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	64,  // 52: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	65,  // 53: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	66,  // 54: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	102, // 55: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 56: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 57: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	77,  // 58: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 59: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 60: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	79,  // 61: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	79,  // 62: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	95,  // 63: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	29,  // 64: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	97,  // 65: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	97,  // 66: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	97,  // 67: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	97,  // 68: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	79,  // 69: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	100, // 70: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 71: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 72: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 73: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 74: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 75: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 76: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 77: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	27,  // 78: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	31,  // 79: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	35,  // 80: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	37,  // 81: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	37,  // 82: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	38,  // 83: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	35,  // 84: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	33,  // 85: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	34,  // 86: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	39,  // 87: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	39,  // 88: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	41,  // 89: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	42,  // 90: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 91: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 92: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 93: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 94: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	80,  // 95: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	82,  // 96: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	44,  // 97: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	54,  // 98: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	58,  // 99: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	60,  // 100: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	62,  // 101: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	56,  // 102: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	56,  // 103: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	56,  // 104: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	56,  // 105: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	67,  // 106: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	67,  // 107: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	67,  // 108: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	69,  // 109: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	69,  // 110: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	71,  // 111: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	71,  // 112: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	73,  // 113: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	74,  // 114: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	75,  // 115: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	76,  // 116: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	22,  // 117: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	23,  // 118: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	24,  // 119: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	10,  // 120: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 121: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 122: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 123: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 124: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 125: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 126: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	29,  // 127: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	32,  // 128: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	36,  // 129: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 130: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 131: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 132: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 133: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 134: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 135: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	40,  // 136: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	40,  // 137: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 138: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	43,  // 139: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 140: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 141: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 142: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 143: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	81,  // 144: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	83,  // 145: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	45,  // 146: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	55,  // 147: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	59,  // 148: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	61,  // 149: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	63,  // 150: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	57,  // 151: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	57,  // 152: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	57,  // 153: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	57,  // 154: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	68,  // 155: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	68,  // 156: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	68,  // 157: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	70,  // 158: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 159: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	72,  // 160: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	72,  // 161: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 162: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 163: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	77,  // 164: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	78,  // 165: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	10,  // 166: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	10,  // 167: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	25,  // 168: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	120, // [120:169] is the sub-list for method output_type
+	71,  // [71:120] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -9556,7 +9627,8 @@ func file_api_tideline_proto_init() {
 		(*DiscoverRequest_Prefix)(nil),
 	}
 	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[52].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -9565,31 +9637,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_State_)(nil),
 		(*BackupPart_Timer)(nil),
 	}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[55].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[70].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[74].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[77].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[72].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[78].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[90].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[91].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   100,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

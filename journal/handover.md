@@ -12,7 +12,7 @@ At peak each shard was down for 23 to 29 ms (median, up to 61), of which Raft to
 | Keep sealing, and make Raft quicker | Done too, [for failovers](takeover.md). It leaves one or two syncs and four hops on the path, and an election if the stopping node leads. |
 | Commit the next replicas beforehand, and end the epoch with a replicated last record | The first sketch. The record turned out to be needless. |
 | **Commit the next replicas beforehand, and end the epoch at the writer's last commit** | Chosen. |
-| Let a follower begin the next epoch too, so that failovers skip Raft | [Rejected](takeover.md#leaving-raft-out). |
+| Let a follower begin the next epoch too, so that failovers skip Raft | [Rejected](takeover.md#leaving-raft-out), and [built later](agreed-takeover.md). |
 
 Once a writer has stopped numbering and all of its records are committed, every recovery must choose the same end: it can't drop a committed record, and there is no later one.
 With the replicas fixed by the plan, the next segment is the same whoever closes the epoch. So there is no new kind of record, `ChooseEnd` is unchanged, and nothing has to be synced for the handover itself.
