@@ -9,7 +9,7 @@ After a burst of three times the capacity, [the backlog lasted 39 to 58 s](bugs/
 `AppendOptions.ShedAfter` refuses an append that has waited so long for credit, and was never sent (`clientcore/shed.go`).
 
 - **The oldest goes, and not the newest,** so a line is never empty while the node has room.
-- **The node says when** (`flow/lasting.go`). Its grants call an overload lasting once it has rationed for 3 s, unless a member is down or no append has arrived for half a second. Those excuse a backlog for five times their length, up to 30 s. An excuse lapses if no rationing follows.
+- **The node says when** (`flow/lasting.go`). Its grants call an overload lasting once it has rationed for 3 s, unless a member is down or no append has arrived for half a second. Those excuse a backlog for five times their length, up to 30 s. An excuse lapses once no member has rationed for 3 s. At first a node went by its own rationing alone. One that had restarted got its shards and their backlog later than that, and had appends shed on some seeds of `TestNothingIsShedAfterAnOutage`.
 - **A client that sheds asks for more than its line holds.** With grants no larger than a short line, the extra `Want`s cost 8% of the appends on six seeds of the story. Now it carries as many as a client that waits.
 
 With `shed_after` at 250 ms, and the bursts cut to 15 s:
@@ -43,3 +43,5 @@ All four are reasoned. The two overload workloads now have `shed_after`, since t
 ## What is left
 
 gRPC callers and the packages have no such option. A bulk producer whose share is under `MaxPendingBytes` in each timeout, about 1 MB/s by default, still has appends time out.
+
+**A default was looked for again, and not found.** After a burst, a backlog can go in 3 s only if most of it is refused. So a default must pick whom to refuse, and the library sees the same calls from a caller that can wait and from one that can't, even if it blocks both for a moment. Refusing only what would time out anyway leaves a line that is still a whole timeout long. Serving the newest streams first breaks the order of a producer's sequence in each shard. These too are reasoned, and nothing was built.

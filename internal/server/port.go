@@ -37,8 +37,13 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	status := &statusCache{build: l.status}
 	l.recentStatus = status
 	service := gateway.New(c.Node.Addr, l.dialLocal, l.reach)
+	service.Standbys = &l.standbys
 	service.DialNode = c.dialGRPC
 	service.NoteMessage = (&pipelineMeter{loop: l}).noteMessage
+	service.NewCounter = func() func(int, uint32) {
+		var caller poller.Outsider
+		return func(appends int, shard uint32) { l.poller.Count(&caller, appends, shard) }
+	}
 	service.ClusterVersion = func() api.ClusterVersion { return api.ClusterVersion(l.clusterVersion.Load()) }
 	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})
 	if err != nil {
@@ -55,11 +60,11 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	if room := l.guard.FitDescriptors(); room < cmp.Or(c.Limits.Connections, guard.DefaultLimits.Connections) {
 		c.Log.Warn("the limit on open files leaves room for fewer clients than --max-connections: raise it with ulimit -n", "connections", room)
 	}
-	mux := transport.NewMux(l.guard.Listen(poller.Listener{Listener: listener}), c.Log)
+	mux := transport.NewMux(l.guard.Listen(poller.Listener{Listener: l.poller.Beating(listener)}), c.Log)
 	mux.TLS, l.handshakeLag = c.serverTLS, mux.HandshakeLag
 	mux.Handle(transport.PeerPreamble, l.admitPeers(peers.Serve))
 	mux.Handle(api.SessionPreamble, l.serveSession)
-	grpcListener := mux.Listen(transport.HTTP2Preamble)
+	grpcListener := poller.PacedListener{Listener: mux.Listen(transport.HTTP2Preamble)}
 	httpListener := guard.CountLines(mux.Listen(""))
 
 	var ctx context.Context

@@ -95,7 +95,7 @@ func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter recor
 // Start begins a subscription that has just been added, as Subscribe describes.
 func (s *Subscription) Start(from *uint64) {
 	h, missed := s.hub, s.next
-	if from != nil && record.Offset(*from) < s.next {
+	if from != nil && h.log.PastSkipped(record.Offset(*from)) < s.next {
 		missed = h.skipUnmatched(s.filter, record.Offset(*from))
 	}
 	switch {
