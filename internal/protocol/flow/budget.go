@@ -90,7 +90,7 @@ type ask struct {
 	start func(Grant)
 }
 
-// A Grant allows a flow one page. Exactly one of its methods must be called, once.
+// A Grant allows a flow one page. Exactly one of its methods must be called, once. One that no Budget made is charged to none.
 type Grant struct {
 	// Bytes is about the most that the page may have.
 	Bytes  int
@@ -108,6 +108,9 @@ func (g Grant) DoneWithoutReading(bytes int) {
 
 func (g Grant) settle(bytes, work int) {
 	b := g.budget
+	if b == nil {
+		return
+	}
 	b.link.bytes += float64(g.Bytes - bytes)
 	b.cpu.bytes += float64(g.Bytes - work)
 	b.spare.sent.Add(bytes)

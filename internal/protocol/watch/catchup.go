@@ -41,17 +41,25 @@ func (w *Watches) Sweep() {
 	w.served = false
 }
 
-// enqueue puts a subscription at the end of its tenant's queue.
+// enqueue puts a subscription at the end of its tenant's queue, unless its next page is free.
 func (w *Watches) enqueue(s *Subscription) {
+	if s.freePages > 0 {
+		if !s.conn.Backlogged() {
+			s.freePages--
+		}
+		w.serve(s, flow.Grant{Bytes: maxPageBytes})
+		return
+	}
 	s.payer.queue = append(s.payer.queue, s)
 	w.askFor(s.payer)
 }
 
 func (w *Watches) enqueueAll(subs *[]*Subscription) {
-	for _, s := range *subs {
+	all := *subs
+	*subs = nil // One that is served at once may be put back.
+	for _, s := range all {
 		w.enqueue(s)
 	}
-	*subs = nil
 }
 
 // askFor has the first of a tenant's queue wait for the node's budget.

@@ -11,6 +11,10 @@ import (
 // subscriber's cursor, so it sends the last few records again, and says for which cursors that is enough.
 // Most watches have nothing among those. They go live without a word, and say it before their first answer.
 
+// takeoverPages don't wait for the budget of bulk flows. A live watch would have been sent as much in the time that the
+// failover took, and the watchers of one busy stream need more than the budget's whole rate, so they would gain slowly.
+const takeoverPages = 3
+
 // Unsettled returns the last few records, which the writer before this node may not have delivered.
 func (h *Hub) Unsettled() record.Range { return h.touched.tags.unsettled() }
 
@@ -24,7 +28,7 @@ func (s *Subscription) TakeOver(unsettled record.Range) {
 	h := s.hub
 	s.preface = &api.Takeover{From: uint64(h.quietSince(s.filter, unsettled.From)), To: uint64(unsettled.To)}
 	if missed := h.skipUnmatched(s.filter, unsettled.From); missed < s.next {
-		s.next = missed
+		s.next, s.freePages = missed, takeoverPages
 		s.announce()
 		h.watches.schedule(s)
 		return

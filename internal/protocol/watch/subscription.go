@@ -47,6 +47,8 @@ type Subscription struct {
 	credit    *allowance
 	// preface is set from TakeOver until announce.
 	preface *api.Takeover
+	// freePages is how many more it may be sent without waiting for the budget. See standby.go.
+	freePages int
 
 	// audience is nil while the subscription is behind, and next is then its cursor.
 	audience *audience
@@ -148,6 +150,7 @@ func (s *Subscription) ofEvents() bool {
 func (s *Subscription) goLive() {
 	s.hub.Publish() // Its audience may have matches from before that cursor.
 	s.excused, s.strays, s.lookouts = nil, nil, nil
+	s.freePages = 0
 	s.audience, s.hub.live.next = s.hub.live.audienceOf(s), s.next
 	s.audience.add(s, &s.inAudience)
 }

@@ -105,6 +105,10 @@ var clientHeuristics = []Heuristic{
 		story("TestAWatchGoesOnAtTheSuccessor"), []Edit{
 			{"protocol/session/routes.go", "m.ClusterVersion() >= api.ClusterVersion4", "false"},
 		}},
+	{"free-pages", "after a failover the watchers of a busy stream wait for the budget of bulk flows",
+		story("TestTheWatchersOfABusyStreamAreSoonCurrentAtTheSuccessor"), []Edit{
+			{"protocol/watch/standby.go", "takeoverPages = 3", "takeoverPages = 0"},
+		}},
 	{"first-marks", "a quiet watch that its standby doesn't serve finds that out after two seconds",
 		story("TestAWatchThatHasMissedMoreThanItsStandbySendsSubscribesAgain/quiet"), []Edit{
 			{"protocol/session/standby.go", "b.started.Mark()", ""},

@@ -406,6 +406,15 @@ var All = append([]Mutant{
 	{"18y", "a replica vouches for records from before those that it has applied itself", []Edit{
 		{"protocol/watch/quiet.go", " && t.covered.From <= cursor", ""},
 	}},
+	{"18t", "a client takes any standby's word that it has missed nothing", []Edit{
+		{"clientcore/standby.go", " && t.From <= u.next", ""},
+	}},
+	{"18u", "a standby vouches for records that it will not send", []Edit{
+		{"protocol/watch/standby.go", "return t.tags.afterLast(end, patternOf(filter))", "return t.covered.From"},
+	}},
+	{"18v", "a client delivers again what its standby repeats", []Edit{
+		{"clientcore/standby.go", "u.joining = overlaps", "u.joining = joined"},
+	}},
 	{"19a", "a channel goes on after a lost batch", []Edit{
 		{"protocol/relay/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},
 	}},

@@ -174,3 +174,21 @@ func TestAWatchByPrefixWaitsAtTheSuccessor(t *testing.T) {
 	s.save("after")
 	s.expectDelivered(watch, time.Millisecond, "after")
 }
+
+func TestTheWatchersOfABusyStreamAreSoonCurrentAtTheSuccessor(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	client := s.connectedClient()
+	var watches []*sim.Watch
+	for range 20 {
+		watches = append(watches, client.Watch(&api.Filter{Kind: api.Filter_STREAM, Name: orders}))
+	}
+	s.Run(api.ProgressInterval + 100*time.Millisecond)
+	for range 20 {
+		s.appendKilobyte(orders).Must()
+	}
+	s.Writer(0).Pause()
+	s.save("after")
+	saved := s.Now()
+	s.until(func() bool { return !slices.ContainsFunc(watches, func(w *sim.Watch) bool { return len(w.Entries) < 21 }) })
+	atMost(s, "the last delivery's further wait", s.Now()-saved, 10*time.Millisecond)
+}
