@@ -189,6 +189,8 @@ func TestTheWatchersOfABusyStreamAreSoonCurrentAtTheSuccessor(t *testing.T) {
 	s.Writer(0).Pause()
 	s.save("after")
 	saved := s.Now()
-	s.until(func() bool { return !slices.ContainsFunc(watches, func(w *sim.Watch) bool { return len(w.Entries) < 21 }) })
+	s.until(func() bool {
+		return !slices.ContainsFunc(watches, func(w *sim.Watch) bool { return len(w.Entries) < 21 })
+	})
 	atMost(s, "the last delivery's further wait", s.Now()-saved, 10*time.Millisecond)
 }
