@@ -13,4 +13,4 @@
 
 A watch still pauses while its own credit waits behind the upload.
 
-**Test.** `TestPackages`, "append beside a watch on a slow uplink". The tester's script took any second connection for a move, which a standby no longer is, so the test counts the moves themselves.
+**Test.** `TestPackages`, "watch beside an upload", has a node that hears no grant at all. The tester's script took any second connection for a move, which a standby no longer is. A version with real nodes that counted the moves themselves (in 73c8af28) failed with the old package, and passed 22 of 23 runs with the new one on three overloaded cores. It was not kept, since a node that stalls for 400 ms fails it too.

@@ -315,18 +315,28 @@ func (n *grudgingNode) Renew(context.Context, *api.LeaseRequest) (*api.RenewResp
 
 // sluggards take a second for each turn of their loops, for longer than their lease's TTL. They then hang.
 var sluggards = map[string]string{"node": `import { Tideline } from "@harborline/tideline";
-const lease = await new Tideline({ timeoutMs: 60_000 }).register("web", "a", { ttlMs: 10_000 });
+const client = new Tideline({ timeoutMs: 60_000 });
 const block = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
-for (let turn = 0; turn < 11; turn++) await new Promise((go) => setImmediate(go, block(1000)));
-console.log("after slow turns", lease.remainingMs ? "held" : "at risk");
+// A starved machine may take longer than a TTL to start the worker, so that comes first.
+let works = false;
+process.on("worker", (worker) => worker.once("message", () => (works = true)));
+const first = await client.register("web", "first", { ttlMs: 3000 });
+while (!works) await new Promise((go) => setImmediate(go, block(200)));
+first.abandon();
+const lease = await client.register("web", "a", { ttlMs: 10_000 });
+let turns = 0;
+for (; turns < 11 && lease.remainingMs; turns++) await new Promise((go) => setImmediate(go, block(1000)));
+console.log("after slow turns", turns === 11 ? "held" : "at risk");
 block(Infinity);`,
 	"python": `import asyncio, time, tideline
 async def main():
     lease = await tideline.Tideline(timeout=60).register("web", "a", ttl=10)
-    for _ in range(11):
+    turns = 0
+    while turns < 11 and lease.remaining:
         time.sleep(1)
         await asyncio.sleep(0)
-    print("after slow turns", "held" if lease.remaining else "at risk", flush=True)
+        turns += 1
+    print("after slow turns", "held" if turns == 11 else "at risk", flush=True)
     time.sleep(3600)
 asyncio.run(main())`,
 }

@@ -7,11 +7,13 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
@@ -68,50 +70,59 @@ process.exit();`
 	expect(t, run(t, "env", script(dir, lines, "PROGRAM="+program, addrVariable(listener.Addr().String()))...), "acknowledged")
 }
 
-// slowUplinkTo returns the address of a proxy that passes 500 kB a second towards a node.
-func slowUplinkTo(t *testing.T, addr string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	t.Cleanup(func() { listener.Close() })
-	pass := func(caller net.Conn) {
-		defer caller.Close()
-		node, err := net.Dial("tcp", addr)
-		if err != nil {
-			return
-		}
-		defer node.Close()
-		go io.Copy(caller, node)
-		for buffer := make([]byte, 5000); err == nil; {
-			var n int
-			n, err = caller.Read(buffer)
-			time.Sleep(time.Duration(n) * 2 * time.Microsecond)
-			node.Write(buffer[:n])
-		}
-	}
-	go func() {
-		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
-			go pass(caller)
-		}
-	}()
-	return listener.Addr().String()
+// A floodingNode stops reading a connection once that has a watch, as if an upload filled the link. It then sends the watch 2 MB.
+type floodingNode struct {
+	uselessNode
+	net.Listener
+	// clogged has the addresses of those connections' callers.
+	clogged sync.Map
+	over    <-chan struct{}
 }
 
-// checkAppendBesideAWatch is for Node.js, whose grants of HTTP/2's window wait behind a large append on a slow uplink.
-func checkAppendBesideAWatch(t *testing.T, dir string) {
-	c := startCluster(t)
+type cloggingConn struct {
+	net.Conn
+	node *floodingNode
+}
+
+func (n *floodingNode) Accept() (net.Conn, error) {
+	conn, err := n.Listener.Accept()
+	return cloggingConn{conn, n}, err
+}
+
+func (c cloggingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if _, clogged := c.node.clogged.Load(c.RemoteAddr().String()); clogged {
+		<-c.node.over
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (n *floodingNode) WatchPipeline(call api.Tideline_WatchPipelineServer) error {
+	r, err := call.Recv()
+	if err != nil {
+		return err
+	}
+	n.clogged.Store(callerOf(call.Context()), true)
+	for i := 1; i <= 200 && err == nil; i++ {
+		events := []*api.Event{{Type: api.Event_APPENDED, Offset: uint64(i), Data: make([]byte, 10_000)}}
+		err = call.Send(&api.WatchManyResponse{Parts: []*api.WatchManyResponse_Part{{Id: r.Changes[0].Id, Events: events}}})
+	}
+	<-call.Context().Done()
+	return nil
+}
+
+// checkWatchBesideAnUpload is for Node.js, whose grants of HTTP/2's window wait behind a large append on a slow uplink.
+// A node that needed them could send neither events nor its pulse.
+func checkWatchBesideAnUpload(t *testing.T, dir string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	n, server := &floodingNode{Listener: listener, over: t.Context().Done()}, grpc.NewServer()
+	api.RegisterTidelineServer(server, n)
+	go server.Serve(n)
+	t.Cleanup(server.Stop)
 	const program = `import { Tideline } from "@harborline/tideline";
-const { Producer } = await import(new URL("producer.js", import.meta.resolve("@harborline/tideline")));
-const [client, feeder] = [new Tideline({ addrs: process.env.SLOW, timeoutMs: 60_000 }), new Tideline()];
-setInterval(() => feeder.append("feed", Buffer.alloc(10_000)), 50);
-const events = client.watch({ stream: "feed" });
-await events.next();
-void (async () => { for await (const event of events) void event; })();
-const { detach } = Producer.prototype;
-let moves = 0;
-Producer.prototype.detach = function (why) { if (why.message.includes(process.env.SLOW) && ++moves === 2) process.exit(1); detach.call(this, why); };
-await client.append("large", [Buffer.alloc(1e6), Buffer.alloc(1e6)]);
-console.log("stored");
-process.exit();`
+for await (const { offset } of new Tideline().watch({ stream: "feed" }, { after: "c" })) if (offset === 200n) console.log("all have come");`
 	lines := `echo "$PROGRAM" >beside.js; exec node beside.js`
-	expect(t, run(t, "env", script(dir, lines, "PROGRAM="+program, "SLOW="+slowUplinkTo(t, c.addr), addrVariable(c.Addrs()...))...), "stored")
+	await(t, start(t, "env", script(dir, lines, "PROGRAM="+program, addrVariable(listener.Addr().String()))...).output, "all have come")
 }
