@@ -265,7 +265,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, e := range slices.Collect(decoded.from("")) {
+		for _, e := range slices.Collect(decoded.under("", "")) {
 			decoded.remove(e)
 		}
 		if decoded.Len() != 0 || decoded.bytes != 0 {

@@ -175,9 +175,10 @@ func TestRecordsPastTheEndAreNeverRead(t *testing.T) {
 	writer.Crash()
 	held.Discard()
 	offset := s.client.Append(orders, "kept").Must().Response.Offset
-	s.expect(offset == 0, "the next epoch began at %d", offset)
+	s.untilClosed(epoch)
+	s.expect(offset == uint64(s.Map().Shards[0].Open().Skipped), "the next epoch began at %d", offset)
 
-	// The old writer comes back with another record at that offset, and writes again.
+	// The old writer comes back with a record past the end, and writes again.
 	s.end("kept")
 	s.expect(s.Writer(0) == writer && s.tail(writer, epoch) == 1, "the dropped record is not on the writer's disk")
 }
@@ -197,7 +198,7 @@ func TestQuickFailoversThroughEmptyEpochsLoseNothing(t *testing.T) {
 		s.Writer(0).Restart()
 		s.untilClosed(epoch)
 	}
-	s.expect(s.Epoch(0) >= first+5 && s.Map().Shards[0].Open().Start == 1, "the epochs were not empty")
+	s.expect(s.Epoch(0) >= first+5 && s.recordsInClosedEpochs() == 1, "the epochs were not empty")
 	s.end("acknowledged")
 }
 
@@ -215,7 +216,7 @@ func TestWritersThatStayDeadUntilTheirEmptyEpochsCloseLoseNothing(t *testing.T) 
 		// Killing a second voter any sooner would be rule 8's wait.
 		s.until(func() bool { return writer.Status().Ready })
 	}
-	s.expect(s.Map().Shards[0].Open().Start == 1, "the epochs were not empty")
+	s.expect(s.recordsInClosedEpochs() == 1, "the epochs were not empty")
 	s.end("acknowledged")
 }
 
