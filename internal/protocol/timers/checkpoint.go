@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/RaduBerinde/btreemap"
-
 	"github.com/harborline/tideline/internal/pages"
 )
 
@@ -22,11 +20,11 @@ func (m *Machine) Capture() (encode func() []byte) {
 		return func() []byte { return nil }
 	}
 	const lengthBytes = 3
-	entries, size := m.byName.Clone(), 1+m.bytes+lengthBytes*m.Len()
+	entries, size := m.byName.snapshot(), 1+m.bytes+lengthBytes*m.Len()
 	return func() []byte {
 		section := append(pages.Grow(nil, size), sectionFormat)
-		for e := range entries.Ascend(btreemap.Min[entry](), btreemap.Max[entry]()) {
-			section = append(binary.AppendUvarint(section, uint64(len(e))), e...)
+		for _, page := range entries { // Pages have the section's layout.
+			section = append(section, page...)
 		}
 		return section
 	}
@@ -55,7 +53,7 @@ func decodeTable(section []byte) (decoded table, _ error) {
 		}
 		end := size + int(length)
 		e := entry(rest[size:end])
-		if _, ok := e.parse(); !ok || e.key() <= last {
+		if t, ok := e.parse(); !ok || t.AtMs <= 0 || t.AtMs >= 1<<(8*timeBytes) || e.key() <= last {
 			return table{}, errMalformed
 		}
 		decoded.add(e)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RaduBerinde/btreemap"
-
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -36,11 +34,11 @@ type Log interface {
 // dueTimers has the writer's lines. With the zero value it begins again at the earliest timer.
 type dueTimers struct {
 	// Every timer up to reached has joined a line, or is among the behind, which were set afterwards.
-	reached timed
-	behind  []entry
+	reached place
+	behind  []place
 	lines   []*line
 	byOwner map[owner]*line
-	// inLine counts the lines' entries, of which some may have ended since.
+	// inLine counts the lines' places, of which some may have ended since.
 	inLine int
 	// nowMs is the time that LineUp was last given.
 	nowMs int64
@@ -53,24 +51,36 @@ type owner struct {
 
 type line struct {
 	owner
-	entries []entry
+	places []place
 	// reason says why its first timer could not fire, which is tried again at retryAt.
 	reason  string
 	retryAt time.Duration
 }
 
 // noteSet follows a timer's addition to the table. Replacements must not make the lines grow without bound while they wait.
-func (m *Machine) noteSet(t timed) {
+func (m *Machine) noteSet(p place) {
 	switch d := &m.due; {
 	case d.inLine+len(d.behind) > 2*m.Len()+mostStale:
 		*d = dueTimers{}
-	case t.compare(d.reached) <= 0:
-		d.behind = append(d.behind, t.entry)
+	case p <= d.reached:
+		d.behind = append(d.behind, p)
 	}
 }
 
-func (d *dueTimers) join(e entry, log Log) {
-	t := e.decode()
+// at returns the timer that has a place, or "" if that has ended or moved.
+func (m *Machine) at(p place) entry {
+	if e := m.find(p.key()); e != "" && e.decode().AtMs == timeOf(p) {
+		return e
+	}
+	return ""
+}
+
+func (m *Machine) join(p place, log Log) {
+	e := m.at(p)
+	if e == "" {
+		return
+	}
+	d, t := &m.due, e.decode()
 	o := owner{log.NamespaceOf(t.Stream), t.Tenant}
 	l := d.byOwner[o]
 	if l == nil {
@@ -81,33 +91,31 @@ func (d *dueTimers) join(e entry, log Log) {
 		d.byOwner[o] = l
 		d.lines = append(d.lines, l)
 	}
-	l.entries = append(l.entries, e)
+	l.places = append(l.places, p)
 	d.inLine++
 }
 
 // LineUp puts the timers whose time is at most unixMs in line, up to a number of them, and returns how many it has.
 func (m *Machine) LineUp(unixMs int64, most int, log Log) (joined int) {
 	d := &m.due
-	if unixMs < d.reached.atMs-jitterMs { // The clocks have gone back.
+	if unixMs < timeOf(d.reached)-jitterMs { // The clocks have gone back.
 		*d = dueTimers{}
 	}
 	d.nowMs = unixMs
-	for _, e := range d.behind {
-		d.join(e, log)
+	for _, p := range d.behind {
+		m.join(p, log)
 	}
 	d.behind = nil
-	if m.Len() == 0 {
-		return 0
-	}
-	m.byTime.AscendFunc(btreemap.GT(d.reached), btreemap.Max[timed](), func(t timed, _ struct{}) bool {
-		if t.atMs > unixMs || joined >= most {
-			return false
+	for p := range m.byTime.from(string(d.reached)) {
+		if timeOf(p) > unixMs || joined >= most {
+			break
 		}
-		d.join(t.entry, log)
-		d.reached = t
-		joined++
-		return true
-	})
+		if string(p) != string(d.reached) {
+			d.reached = place(p)
+			m.join(d.reached, log)
+			joined++
+		}
+	}
 	return joined
 }
 
@@ -121,7 +129,7 @@ func (m *Machine) Fire(now time.Duration, most int, log Log) (used int) {
 		if now >= l.retryAt {
 			used += m.fireLine(l, now, max((most-used)/turns, 1), log)
 		}
-		if len(l.entries) > 0 {
+		if len(l.places) > 0 {
 			d.lines = append(d.lines, l)
 		} else {
 			delete(d.byOwner, l.owner)
@@ -131,15 +139,16 @@ func (m *Machine) Fire(now time.Duration, most int, log Log) (used int) {
 }
 
 func (m *Machine) fireLine(l *line, now time.Duration, most int, log Log) (used int) {
-	for l.reason = ""; len(l.entries) > 0 && used < most; {
-		e := l.entries[0]
-		t, key := e.decode(), e.key()
-		if t.AtMs > m.due.nowMs {
+	for l.reason = ""; len(l.places) > 0 && used < most; {
+		p := l.places[0]
+		if timeOf(p) > m.due.nowMs {
 			return used
 		}
 		used++
+		e, key := m.at(p), p.key()
+		t := e.decode()
 		// An uncommitted change ends this one. If the epoch ends first, the next writer begins new lines.
-		if _, changed := m.proposals.of(t.Stream, key); !changed && m.has(e) {
+		if _, changed := m.proposals.of(t.Stream, key); !changed && e != "" {
 			var offset record.Offset
 			offset, l.reason = log.Fire(t)
 			if l.reason != "" {
@@ -150,8 +159,8 @@ func (m *Machine) fireLine(l *line, now time.Duration, most int, log Log) (used 
 			m.proposals.end(key, offset, 1+len(e)/weightBytes)
 			used += len(e) / weightBytes
 		}
-		l.entries[0] = ""
-		l.entries = l.entries[1:]
+		l.places[0] = ""
+		l.places = l.places[1:]
 		m.due.inLine--
 	}
 	return used

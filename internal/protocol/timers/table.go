@@ -2,69 +2,55 @@ package timers
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
-	"strings"
-
-	"github.com/RaduBerinde/btreemap"
 
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
 )
 
-// degree is that of the B-trees. A change after a checkpoint copies one node of each level.
-const degree = 32
-
-// A table has the committed timers. The zero table is empty, and takes no memory.
-// Its trees are copied on write, so a checkpoint captures them without visiting a timer.
+// A table has the committed timers: each entry, and each place. The zero table is empty, and takes no memory.
 type table struct {
-	byName *btreemap.BTreeMap[entry, struct{}]
-	byTime *btreemap.BTreeMap[timed, struct{}]
-	used   fairshare.Account
+	byName, byTime sortedSet
+	used           fairshare.Account
 	// bytes is the size of the entries.
 	bytes int
 }
 
-// A timed is a timer's place in the order of firing.
-type timed struct {
-	atMs  int64
-	entry entry
+// A place is a timer's in the order of firing: its time, in timeBytes and big-endian, and its key.
+type place string
+
+// timeBytes reach beyond api.LatestTimerMs and any delay from then.
+const timeBytes = 7
+
+func placeOf(atMs int64, key string) place {
+	var time [8]byte
+	binary.BigEndian.PutUint64(time[:], uint64(max(atMs, 0)))
+	return place(string(time[8-timeBytes:]) + key)
 }
 
-func (t timed) compare(other timed) int {
-	if t.atMs != other.atMs { // cmp.Or would compare the entries too, which are seldom in the cache.
-		return cmp.Compare(t.atMs, other.atMs)
+// timeOf returns that of a place, or 0 for none.
+func timeOf[Place ~string | ~[]byte](p Place) (atMs int64) {
+	for i := range min(timeBytes, len(p)) {
+		atMs = atMs<<8 | int64(p[i])
 	}
-	return compareEntries(t.entry, other.entry)
+	return atMs
 }
 
-func compareEntries(a, b entry) int { return strings.Compare(string(a), string(b)) }
+func (p place) key() string { return string(p[timeBytes:]) }
 
 // Len returns how many timers are pending.
-func (t *table) Len() int {
-	if t.byName == nil {
-		return 0
-	}
-	return t.byName.Len()
-}
+func (t *table) Len() int { return t.byName.len }
 
 // Bytes returns about how much of a checkpoint they take.
 func (t *table) Bytes() int { return t.bytes }
 
-// from yields the timers whose entries are not below some text, in order.
-func (t *table) from(start string) iter.Seq[entry] {
-	return func(yield func(entry) bool) {
-		if t.byName != nil {
-			t.byName.AscendFunc(btreemap.GE(entry(start)), btreemap.Max[entry](), func(e entry, _ struct{}) bool { return yield(e) })
-		}
-	}
-}
-
-// under yields those from start on, as long as their entries have a prefix.
+// under yields in order the entries that have a prefix, and are not below start.
 func (t *table) under(prefix, start string) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for e := range t.from(max(prefix, start)) {
-			if !strings.HasPrefix(string(e), prefix) || !yield(e) {
+		for e := range t.byName.from(max(prefix, start)) {
+			if len(e) < len(prefix) || string(e[:len(prefix)]) != prefix || !yield(entry(e)) {
 				return
 			}
 		}
@@ -73,30 +59,27 @@ func (t *table) under(prefix, start string) iter.Seq[entry] {
 
 // find returns the timer with a key, or "".
 func (t *table) find(key string) entry {
-	for e := range t.from(key) {
-		if e.key() == key {
-			return e
+	for e := range t.byName.from(key) {
+		if len(e) > len(key) && e[len(key)] == 0 && string(e[:len(key)]) == key {
+			return entry(e)
 		}
 		break
 	}
 	return ""
 }
 
-func (t *table) has(e entry) bool { return t.byName != nil && t.byName.Has(e) }
-
 // allOf returns a stream's timers.
 func (t *table) allOf(stream string) []entry { return slices.Collect(t.under(stream+" ", "")) }
 
-func (t *table) add(e entry) {
-	if t.byName == nil {
-		t.byName = btreemap.New[entry, struct{}](degree, compareEntries)
-		t.byTime = btreemap.New[timed, struct{}](degree, timed.compare)
-	}
+// add takes a timer whose key the table lacks, and returns its place.
+func (t *table) add(e entry) place {
 	timer := e.decode()
-	t.byName.ReplaceOrInsert(e, struct{}{})
-	t.byTime.ReplaceOrInsert(timed{timer.AtMs, e}, struct{}{})
+	p := placeOf(timer.AtMs, e.key())
+	t.byName.add(string(e))
+	t.byTime.add(string(p))
 	t.bytes += len(e)
 	machine.Exchange(&t.used, machine.Charge{}, timer.charge())
+	return p
 }
 
 // remove takes one that the table has, or "".
@@ -105,19 +88,20 @@ func (t *table) remove(e entry) {
 		return
 	}
 	timer := e.decode()
-	t.byName.Delete(e)
-	t.byTime.Delete(timed{timer.AtMs, e})
+	t.byName.remove(string(e))
+	t.byTime.remove(string(placeOf(timer.AtMs, e.key())))
 	t.bytes -= len(e)
 	machine.Exchange(&t.used, timer.charge(), machine.Charge{})
 }
 
 // DueBy returns how many timers have a time of at most unixMs, and the earliest of those times.
 func (t *table) DueBy(unixMs int64) (n int, earliestMs int64) {
-	if t.byTime == nil {
-		return 0, 0
-	}
-	for due := range t.byTime.Ascend(btreemap.Min[timed](), btreemap.LT(timed{atMs: unixMs + 1})) {
-		earliestMs = cmp.Or(earliestMs, due.atMs)
+	for p := range t.byTime.from("") {
+		atMs := timeOf(p)
+		if atMs > unixMs {
+			break
+		}
+		earliestMs = cmp.Or(earliestMs, atMs)
 		n++
 	}
 	return n, earliestMs

@@ -4,7 +4,7 @@
 // that event ends the timer, so the two are committed together or not at all. A cancellation, a replacement and
 // the stream's deletion end it too, and the writer numbers none of the four for a timer that an earlier one will end.
 //
-// The committed timers are in table.go, and what only the writer knows in proposals.go and due.go.
+// The committed timers are in table.go and sorted.go, and what only the writer knows in proposals.go and due.go.
 // Package shard decides when an event may be appended (shard/timers.go).
 package timers
 
@@ -198,10 +198,8 @@ func (m *Machine) applyChange(stream string, c change, offset record.Offset) {
 	if old := m.find(key); c.AtMs == 0 {
 		m.end(old)
 	} else {
-		t := c.entry(stream, offset)
 		m.remove(old)
-		m.add(t)
-		m.noteSet(timed{c.AtMs, t})
+		m.noteSet(m.add(c.entry(stream, offset)))
 	}
 	m.proposals.applied(key, offset)
 }

@@ -3,7 +3,7 @@ package mutants
 // ofTimers breaks the rules of timers. Each is named after the check that should catch it.
 var ofTimers = []Mutant{
 	{"T1a", "a timer fires though its cancellation is on its way", []Edit{
-		{"protocol/timers/due.go", "!changed && m.has(e)", "changed || m.has(e)"},
+		{"protocol/timers/due.go", `!changed && e != ""`, `(changed || true) && e != ""`},
 	}},
 	{"T1b", "a stream's deletion leaves its timers", []Edit{
 		{"protocol/timers/timers.go", "\t\t\tm.end(t)\n", "\t\t\t_ = t\n"},
@@ -27,6 +27,6 @@ var ofTimers = []Mutant{
 		{"protocol/timers/list.go", `list.After+"\x01"`, "list.After"},
 	}},
 	{"T6", "a timer that is set for a time which has passed never fires", []Edit{
-		{"protocol/timers/due.go", "\t\td.behind = append(d.behind, t.entry)\n", ""},
+		{"protocol/timers/due.go", "\t\td.behind = append(d.behind, p)\n", ""},
 	}},
 }
