@@ -42,4 +42,6 @@ That evidence is lost if a first recovery copies the tail to a follower, and a s
 
 ## Tests
 
-Two epochs no longer have records at one offset, but upgraded clusters keep such records. So a fifth of the random seeds run at cluster version 3, as do the stories that need an overlap.
+Two epochs no longer have records at one offset, but upgraded clusters keep such records. So a fifth of the random seeds run at cluster version 3, as do the stories that need an overlap (`TestWithoutSkips`). Stories that wanted only a higher offset after a mistaken `vouch` would have passed on the skip alone, and now want a leap.
+
+On real nodes, a cluster of 0.4.0 was upgraded, and each node then killed and stopped once. A watcher of 0.4.0 got all 240 events with no resync, and a group's lag was exact. A disk was refilled, and restores from a backup, from the disks and from the finished archive gave the same events, with no loss.

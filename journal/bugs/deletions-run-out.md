@@ -16,7 +16,7 @@
 | Forget it once every member and the archive report it purged | An old snapshot defeats that. Each disk needs a durable mark of how far it is purged, must serve and give away nothing below the forgotten offset until it has caught up from the deletions' records, and salvage needs the same. It is the complete answer, and touches storage, repair, the archive and salvage. |
 | Look for a later deletion of the stream on each read of old events | It guards reads of one stream, but not those of a prefix, and erases nothing from an old copy. |
 | Raise the namespace's floor to its oldest live event | One sleeping run pins it. A wrong search for that event loses data. |
-| Keep purged deletions by offset: for each 65,536 offsets of a namespace, the erased events or the survivors, whichever are fewer | The state stays exact, so old copies need no new rule, and it grows only with the events that are kept. But the writer must scan the log for it, and a scan that misses a live event erases it. This looks the most promising. |
+| Keep purged deletions by offset: for each 65,536 offsets of a namespace, the erased events or the survivors, whichever are fewer | The state stays exact, so old copies need no new rule, and it grows only with the events that are kept. But the writer must scan the log for it, and a scan that misses a live event erases it. This looks the most promising. A deposed writer's tail must count as neither, and each change of epoch now [skips 30,011 offsets](../skipping-between-epochs.md), so the blocks should go by records. |
 | More room | It only moves the day, and every checkpoint has the whole list. |
 
 **Test.** `TestDeletionsNeverRunOut` is expected to fail.
