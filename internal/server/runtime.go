@@ -38,12 +38,18 @@ func TuneRuntime() (release func()) {
 var spareProcessors int
 
 // parallel returns node.World.Parallel. A small node's CPUs are all needed for its sockets, its turns and its log, so it has none.
-func parallel() func(int, int, func(int, *prefetch.Queue)) {
+func parallel(wanted func() bool) func(int, int, func(int, *prefetch.Queue)) {
 	const leastCPUs, mostThreads = 6, 4
 	if cpus() < leastCPUs {
 		return nil
 	}
-	return forkjoin.New(min(cpus()/2, mostThreads)).Run
+	pool := forkjoin.New(min(cpus()/2, mostThreads))
+	return func(items, records int, work func(int, *prefetch.Queue)) {
+		if !wanted() {
+			records = 0 // The pool then starts no thread.
+		}
+		pool.Run(items, records, work)
+	}
 }
 
 // cpus returns how many CPUs the node may use.

@@ -239,7 +239,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		},
 	})
 	l.node = node.New(c.Node, node.World{
-		Parallel: parallel(),
+		Parallel: parallel(l.poller.WantsHelp),
 		Now:      now,
 		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Send:     peers.Send,

@@ -28,8 +28,8 @@ const (
 	// With linkCPUs or more, the link thread works from when turns and peers together take
 	// linkFromShare of the time that the protocol thread can get, until they take only linkUntilShare.
 	linkCPUs       = 4
-	linkFromShare  = 0.85
-	linkUntilShare = 0.75
+	linkFromShare  = 0.92
+	linkUntilShare = 0.88
 )
 
 // mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk. On one CPU there are none.
@@ -78,6 +78,10 @@ func (p *Poller) ownerOf(s *set) *thread {
 
 // SocketThreads returns how many socket threads are at work.
 func (p *Poller) SocketThreads() int { return int(p.crew.working.Load()) }
+
+// WantsHelp reports whether a turn should share its work with other threads. It is for the turns. While the protocol
+// thread waits for CPUs they would too, and it would wait for them. That pays only if it is full.
+func (p *Poller) WantsHelp() bool { return p.pace.starved < starvedFrom || p.crew.linking.Load() }
 
 // countRound follows a round in which a thread ran for the given time. The load goes by that, and not by
 // the clock: on a starved machine, more threads would only take more of the CPU that is missing.

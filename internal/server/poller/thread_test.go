@@ -254,3 +254,14 @@ func TestTheLinkThreadJoinsSoonerWhenTheProtocolThreadWaitsForACPU(t *testing.T)
 		t.Errorf("it is wanted with a whole CPU: %v, and with 70%% of one: %v", c.wantsLinkThread(1), c.wantsLinkThread(0.7))
 	}
 }
+
+func TestAStarvedProtocolThreadWantsHelpOnlyWhenItIsFull(t *testing.T) {
+	var p Poller
+	idleCPUs := p.WantsHelp()
+	p.pace.starved = 2 * starvedFrom
+	starved := p.WantsHelp()
+	p.crew.linking.Store(true)
+	if full := p.WantsHelp(); !idleCPUs || starved || !full {
+		t.Errorf("help is wanted beside idle CPUs: %v, when starved: %v, and when also full: %v", idleCPUs, starved, full)
+	}
+}
