@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -42,7 +43,9 @@ func (s *Shard) catchUp() {
 func (s *Shard) isFarBehind(behind record.Range) bool {
 	const leastSaving = 8 << 10
 	records := record.Offset(s.Info().Skips(behind).Gaps(behind).Count())
-	dearer := s.writer == nil && int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
+	// A stand-in has seen no record of the shard. To take them for empty would have it replay a whole page in every shard at once.
+	const usualRecordBytes = 256
+	dearer := s.writer == nil && int(records)*cmp.Or(s.state.recordBytes, usualRecordBytes) > 2*s.state.savedBytes+leastSaving
 	return dearer || records > record.Offset(s.log.PageRecords)
 }
 

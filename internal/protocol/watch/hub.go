@@ -12,6 +12,7 @@
 //
 // A subscription to a prefix is a Bundle, with a part in each of its shards (bundle.go).
 // One to some state begins with a snapshot (snapshot.go), and one to a subset has nothing else (subset.go).
+// After a failover, one resumes with as little reading as it can (quiet.go, tags.go), or was standing by (standby.go).
 package watch
 
 import (
@@ -86,7 +87,7 @@ func (h *Hub) MustPublish() bool { return len(h.matches) >= mostMatches }
 func (h *Hub) Match(e record.Entry) {
 	x := h.live
 	h.matchedTo = e.Offset + 1
-	h.touched.note(e)
+	h.touched.note(e, h.watches.flushedAt)
 	cost := 0
 	find := func(class record.Class, name []byte) {
 		newest := x.newest.Get(keyOf(class, name))
