@@ -38,3 +38,36 @@ The same model read them, and ran those that now switch agreements off with agre
 | `TestARecoveryInsideAHandoverHidesNoLoss` | As strict. The pause before the loss is now drawn apart from the step, so it has all four pairs where it had two. The heal and the resume are for takeovers. |
 | `TestASlowAttemptCannotSucceedAfterItsRetryWasRefused` waits for the close | Staging only: it needs the map's writer. |
 | `TestLargeTurnsAreAppliedOnSeveralThreads` runs 30 ms in place of 20 | As strict about what it checks, which is races and not delay. It now has watchers too. |
+
+## Tests that changed with the skips between epochs
+
+| change | verdict |
+| --- | --- |
+| `TestARestartedWritersTailGivesNoFencingTokenTwice` wants the tail's token to differ from the lost one, and the next to be above it | Weaker than the known bug's test, and right. That one asked for more than its name and promise 62: the tail's lock may have been acknowledged, so it must keep its token. It compares with the first lost token only, which is enough since the tail lies below the skip. |
+| Stories of `vouch` use `expectLeaptOver` | Stricter. A plain skip would have passed the old comparison. |
+| Two stories run `withoutSkips`, and 15 run both ways | As strict. Their races need a dropped record at a committed one's offset, which upgraded data still has. |
+| Counts of records in place of offsets, in `limit_test.go`, `old_epochs_test.go`, `sealing_test.go`, `watches_test.go` and `handover_test.go` | As strict. Each is still an equality. |
+
+## Tests that changed with the packages' standbys
+
+| change | verdict |
+| --- | --- |
+| The packages' tests mock `watch` in place of `stream` | As strict, by reading: the assertions are unchanged. The crowd's test no longer passes through the shared call. |
+| `checkResets` has one watch and five look-ups, where it had six watches | It still has six calls to reset, since watches now share one. It was not run against the bug that it guards. |
+| `checkAppendBesideAWatch` replaces the script of a slow uplink | **Weaker:** 2 MB for 4, and it allows one move. The old script, counting moves in place of connections, passed 6 of 6 on quiet cores. On starved ones that client left its node in 2 of 5, which is why one move is allowed. |
+| `checkSlowLoop` replaces the script of slow Python loops | Narrower: a mock, and no restarts. It adds Node.js, and a hung loop. The old script passed once against today's package. |
+
+## Skips, agreements, timers and standbys on real nodes
+
+| what was tried | outcome |
+| --- | --- |
+| A writer and up to four more nodes struck 0 to 300 ms apart, half of the time with a wiped or old disk | No acknowledged event was lost or moved, and both watchers were exact. |
+| Takeovers while two voters were frozen, and then `backup --data` | Nothing was lost. |
+| The same, and then a power cut of all with one disk wiped | No event was lost. A disk with a tail that was never committed raised `records_left_out`, also before agreements. Its text blamed `vouch`, and now names this cause too. |
+| An upgrade from 0.4.0 under faults, with its clients and commands, an archive, and restores both ways | Every promise that was checked held. |
+| A quiet cursor and a group, with retention passing eight skips | No resync and no gap. |
+| Timers with an upgrade, quotas, backups, the archive, more shards and `recover` | None was lost, early or fired twice. |
+| A far zone's `behind_ms` and `recover --dry-run`, eight times, with no delay on its links | Both were true bounds. |
+| Both packages with 19 watches on one call, some stalled, slow, reopened or denied | Each was exact, and no lease was lost. |
+
+**The audit on starved cores.** With `-nodes 4` it broke L1 while two nodes were frozen, since it didn't know that a tie holds expiry. It does now. That can't explain an earlier failure of L1 with five nodes, which was not seen again. Two runs on three crowded cores broke L2. In the one that was traced, the callers got their registrations' answers a second after their own process had seen the records, so leases of 1 s had no renewal in time.

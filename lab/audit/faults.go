@@ -162,8 +162,11 @@ func (s *saboteur) outage() error {
 	return s.wait()
 }
 
+// areHalf reports whether the others are left in a tie, in which they serve but mark and expire no lease.
+func (s *saboteur) areHalf(nodes []*node) bool { return 2*len(nodes) == len(s.nodes) }
+
 func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes ...*node) error {
-	defer s.rec.finish(op{Kind: kindFault, Absent: true, Planned: signal == syscall.SIGTERM, Sent: s.rec.now()}, nil)
+	defer s.rec.finish(op{Kind: kindFault, Absent: true, Split: s.areHalf(nodes), Planned: signal == syscall.SIGTERM, Sent: s.rec.now()}, nil)
 	if err := s.stop(signal, nodes...); err != nil {
 		return err
 	}
@@ -171,7 +174,7 @@ func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes 
 }
 
 func (s *saboteur) freeze(meanwhile func() error, nodes ...*node) error {
-	defer s.rec.finish(op{Kind: kindFault, Absent: true, Sent: s.rec.now()}, nil)
+	defer s.rec.finish(op{Kind: kindFault, Absent: true, Split: s.areHalf(nodes), Sent: s.rec.now()}, nil)
 	signalAll(syscall.SIGSTOP, nodes...)
 	defer signalAll(syscall.SIGCONT, nodes...)
 	return meanwhile()

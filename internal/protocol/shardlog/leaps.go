@@ -65,6 +65,6 @@ func (l *Log) LeaptOver(after uint64) string {
 	if len(shards) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("this disk has records of shards %v that the cluster went on without after `tideline vouch`."+
-		" If a disk that was vouched for was old or had lost data, they may have been acknowledged, and are lost. Otherwise none was", shards)
+	return fmt.Sprintf("this disk has records of shards %v that the cluster went on without, after `tideline vouch` or after the shard's replicas had restarted or lost a disk."+
+		" If a disk that it went on from was old or had lost data, they may have been acknowledged, and are lost. Otherwise none was", shards)
 }
