@@ -128,6 +128,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Socket threads around a protocol thread](socket-threads.md)
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [A far zone is the standby, and says how far behind it is](standby.md)
+- [Watches stand by at the successor, and nodes sound an alarm](standbys-and-the-alarm.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 - [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
