@@ -37,7 +37,7 @@ In a run with 300 clients, 741 watches went on by their standbys, and none had t
 
 **Tags.** A replica keeps two bytes for each record of the last three to six seconds: 15 bits of its name's hash, and whether it changes the registry. They tell a standby since when it has missed nothing, and any other watch where its first missed record is. The table of 256 buckets stays, since it answers for cursors of any age.
 
-**A wrong guess.** We expected standbys alone to bring deliveries level with appends. In the runs below they did not shorten the longest delivery wait at all. The watchers of one busy stream are sent more than the whole rate of the budget for bulk flows, so they gained slowly. A standby's first three pages are now free of it. In the simulator, 20 watchers of one stream are then current 8 ms after the first new append, against 86. **That was not measured on real nodes,** since the host had no CPU to give.
+**A wrong guess.** We expected standbys alone to bring deliveries level with appends. In the runs below they did not shorten the longest delivery wait at all. The watchers of one busy stream are sent more than the whole rate of the budget for bulk flows, so they gained slowly. A standby's first three pages are now free of it. In the simulator, 20 watchers of one stream are then current 8 ms after the first new append, against 86. **Real nodes were timed only on a starved host,** at scale 0.25: in three runs deliveries waited 0 to 16 ms longer than appends of 176 to 231 ms, where earlier builds had 15 to 55 more.
 
 ## The alarm
 
