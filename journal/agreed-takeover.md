@@ -79,7 +79,19 @@ These are `silent.json` at full load, in turn with 081193fc on a 32-thread virtu
 | **the longest append wait** | 96, 104, 132 | 89, 139, 123, 134 |
 
 So this step takes about half as long, where the aim was 0.3. **By itself it did not shorten the longest wait.** The last held appends were acknowledged 40 to 110 ms after their epochs began, in the rush of hedges, routes and watches, and an earlier epoch didn't end that sooner.
-What is left of the step is three waits for a busy turn.
+
+A second series had the quicker detection, the lighter protocol thread and the standbys for watches on both sides (cff9c577), and differed only in the agreement. The host stole 2 to 15 cores in six of its ten runs. These are the other four:
+
+| ms | by a recovery | agreed |
+| --- | --- | --- |
+| from suspicion to the epoch, the median shard | 33, 36 | 27, 22 |
+| the last shard | 52, 34 | 36, 27 |
+| the longest append wait | 109, 94 | 116, 85 |
+
+So the step gains about 10 to 15 ms, and **a shorter longest wait is still not shown.**
+
+From the seal to the safe tail, an agreement takes 9 to 19 ms where a recovery takes 4 to 10. The likely cause is that the other follower needs a second turn to report its sync, just as the hedges arrive. Sending that report from the disk's goroutine is the next thing to try.
+A failed leader and SIGKILL were timed only in the simulator.
 
 ## What it costs
 
