@@ -30,6 +30,8 @@ const (
 	linkCPUs       = 4
 	linkFromShare  = 0.92
 	linkUntilShare = 0.88
+	// That time counts as leastAvailable at least. Below it the whole machine is full, and a further thread only adds a wait.
+	leastAvailable = 0.7
 )
 
 // mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk. On one CPU there are none.
@@ -129,6 +131,7 @@ func (p *Poller) resize(elapsed time.Duration) {
 
 // wantsLinkThread is given the share of its time in which the protocol thread has not been waiting for a CPU.
 func (c *crew) wantsLinkThread(available float64) bool {
+	available = max(available, leastAvailable)
 	if c.linking.Load() {
 		return c.links.load+c.turns.load > linkUntilShare*available
 	}

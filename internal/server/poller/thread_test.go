@@ -265,3 +265,11 @@ func TestAStarvedProtocolThreadWantsHelpOnlyWhenItIsFull(t *testing.T) {
 		t.Errorf("help is wanted beside idle CPUs: %v, when starved: %v, and when also full: %v", idleCPUs, starved, full)
 	}
 }
+
+func TestTheLinkThreadStaysAwayFromAMachineThatIsFull(t *testing.T) {
+	var c crew
+	c.turns.load, c.links.load = 0.38, 0.12
+	if c.wantsLinkThread(0.5) {
+		t.Error("it is wanted though the protocol thread works for only half of the time")
+	}
+}
