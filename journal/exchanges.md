@@ -46,7 +46,7 @@ Now the part of a ping's delay that a wait for a turn at each end can't explain 
 | `scarce.json` at scale 0.5: calm p99, three runs in turn | 49, 63, 61 | 61, 55, 62 |
 | its longest wait | 279, 404, 271 | 225, 291, 198 |
 
-The replay was with a threshold of 15 ms, and `scarce.json` with one of 4 ms.
+The replay was with a threshold of 15 ms, and `scarce.json` with one of 4 ms. The simulator's rows are one seed each. With other spells and seeds the medians were 25 to 97 ms against 31 to 159, and lower in every pair.
 
 **A second cause was found by reading.** Each link's release was a deadline for the next turn, and the poller paces turns only up to their deadline. Among hundreds of links one is always about to be due, so any spacing switched the pacing of turns off, its own T/12 included. The simulator paces turns in another place, and so never showed it. Releases now wait for the next turn, which is at most a tick away. What that gains by itself was not measured.
 
@@ -58,7 +58,7 @@ A search for the T that makes the wait shortest was not built: with that much no
 
 On eight separate machines with CPU to spare, one slow node's links stalled for a second or two every few seconds, with nothing acknowledged, while T stayed near 10 ms. We guess that its tunnel dropped packets, but had no count of them. A queue of a few milliseconds never shows as the wait that T goes by. So lost packets now raise T too, if a node has just lost some with most of its partners: by 40 ms in a second, and up to 40 ms. Nothing shows that such a queue is nearly full, so that part takes 15 s to fall to a third.
 
-In the simulator, with queues of 3 ms, the p99 fell from 211 ms to 24. A busy cluster on a network that loses packets for another reason gets a spacing of 40 ms for nothing.
+In the simulator, with queues of 3 ms, the p99 fell from 211 ms to 24. On real nodes the gain is not sure. `scarce.json` with queues of 4 ms had calm p99s of 91 and 86 ms against 294, 1,483 and 1,838 at scale 0.25, but in the latter three most of the wait was the generator's. At scale 0.14 it made no difference: 111 and 107 against 111 and 111. A busy cluster on a network that loses packets for another reason gets a spacing of 40 ms for nothing.
 
 ## What differs from the trial, and why
 

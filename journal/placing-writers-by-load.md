@@ -39,11 +39,14 @@ The leader now also samples each node's **strain** from its heartbeats (`placeme
 
 In the simulator, with one of five machines at 0.45 of the speed, or three at 0.5 and two at 1.6, the p99 was 34 and 157 ms after 35 s.
 
+One pair of real runs had five nodes of one core each, and another program on one of those cores, at 0.22 of `silent.json`'s calm load. In both, that node was first relieved of all its writers. With equal shares it came back to a full one, the p99 rose to 290 to 545 ms, and it was relieved again. With strains it came back to half a share and stayed, at 29 to 105 ms.
+
 | what went wrong | what it did | the change |
 | --- | --- | --- |
 | An eased node took load back whenever it was no more strained than the giver. | In the simulator its shards went from 12 to 3, 8, 3 and 6 in two minutes. | The margin of 0.2. |
 | A step could leave the taker nearly as strained as the giver had been, and each second of rationing counted. | In a model of equal machines at 75%, up to 18 plans moved writers in 20 minutes. | No change of roles, and only rationing for most of a window counts. At most 4 plans. |
 | The strain was fitted to the requests alone, but the loads of a plan include an amount for each idle shard. | On real nodes, a plan at a quiet start gave one node over half of the load. | Both count load in the same way. |
+| A move towards equal shares was refused if the taker was predicted to be strained. | A node that only followed seemed to pay dearly for each request, and took no hot shard. | Only a node that is strained or was eased refuses. |
 | Following was taken to cost a third of writing, and a node with little time in turns to have room. | Five real nodes with one full core each spend under half of it in turns. They passed load round, with 102 changes of epoch in 48 s. | 0.15, and the strain of being busy. |
 
 A node still follows as many shards as before, so one that is too slow even for that is not helped. A new leader forgets which nodes were eased.

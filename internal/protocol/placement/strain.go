@@ -30,10 +30,10 @@ const (
 // A tally adds up what is known of one node in a window.
 type tally struct {
 	// use is the sum of so many samples, in some of which it was at least busy, or behind.
-	use             float64
+	use                   float64
 	samples, busy, behind int
 	// wrote says in how many of its reports it was each shard's writer.
-	wrote map[record.ShardID]int
+	wrote   map[record.ShardID]int
 	reports int
 }
 

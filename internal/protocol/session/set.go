@@ -104,7 +104,7 @@ type Set struct {
 	pushes          pushes
 	rationing       rationing
 	spacing         exchange.Spacing
-	loggedSpacing   bool
+	loggedSpacing   time.Duration
 	exchanges       exchange.Schedule
 	appending       appending
 	// tickedAt is the time of the node's last tick, which spares each append a reading of the clock.

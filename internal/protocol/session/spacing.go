@@ -25,13 +25,14 @@ func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping boo
 	set.logSpacing()
 }
 
+// logSpacing logs a notable spacing, each doubling of it, and its end.
 func (set *Set) logSpacing() {
 	switch spacing := set.spacing.Now(); {
-	case spacing >= timing.NotableSpacing && !set.loggedSpacing:
-		set.loggedSpacing = true
+	case spacing >= max(timing.NotableSpacing, 2*set.loggedSpacing):
+		set.loggedSpacing = spacing
 		set.host.Log.Info("spacing clients' packets: the network or the CPUs are nearly full", "spacing", spacing)
-	case spacing == 0 && set.loggedSpacing:
-		set.loggedSpacing = false
+	case spacing == 0 && set.loggedSpacing > 0:
+		set.loggedSpacing = 0
 		set.host.Log.Info("clients' packets are no longer spaced")
 	}
 }
