@@ -15,6 +15,7 @@ A gRPC caller whose own node went silent waited for its pulse's timeout of 400 m
 - **Only a change counts.** In a split, a caller may have gone to the minority on purpose, since only that side serves its shard. A standby that kept calling it back would starve it.
 - **Nobody moves in an overload,** or on the word of a node that is out of touch itself.
 - **A node that stalls for 40 ms now loses its callers,** and a write that was cancelled there would have an unknown outcome. So the old connection stays for 400 ms, for the writes that are under way. Appends, registrations, reads and watches go at once.
+- **A client heeds its standby only if it has not moved for 10 s.** That came after the figures below. With six clusters on three cores, a client with 4,200 watches found no node that would keep it for a minute, and each move starts them all again. The standby was not shown to be the cause.
 - **A member follows** if the silent node is its own. Otherwise it would wait a quarter of its TTL.
 - **A client that seldom calls has no standby.** It would double the connections of scripts and idle processes, which a failover seldom meets.
 

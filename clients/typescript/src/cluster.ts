@@ -63,6 +63,7 @@ export class Cluster {
   #leave?: (why: string, graceMs: number) => void;
   /** Set from `leave` until the client has left. */
   #isInvited = false;
+  #leftAt = -Infinity;
   readonly #changed = new Condition();
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
@@ -130,6 +131,7 @@ export class Cluster {
       this.addr = connection.addr;
       this.#isInvited = false;
       const why = await this.#visit(connection, silence);
+      this.#leftAt = now();
       if (!this.closed.aborted) this.names.refresh(this.addr);
       this.producer.detach(why);
       if (why.code === "UNAUTHENTICATED") this.producer.expire(Infinity, () => why);
@@ -155,6 +157,11 @@ export class Cluster {
       this.#move(undefined, this.names.explain());
       await this.names.answered.wait(250, this.closed).catch(() => undefined);
     }
+  }
+
+  /** One that has lately moved waits out a silence. Each move adds to a load, as all its watches begin again. */
+  get isSettled(): boolean {
+    return now() - this.#leftAt >= SETTLED_AFTER;
   }
 
   /** Moves to the standby, which has asked for that. See `Connection.retire`. */

@@ -46,13 +46,14 @@ export class Standby extends Twin {
   async #listen(twin: Connection, own: Connection, signal: AbortSignal): Promise<void> {
     try {
       for await (const { takeOver } of twin.stream(prepare("standby", { node: own.name }), Infinity, signal)) {
-        if (!takeOver || own !== this.cluster.node) continue;
+        if (!takeOver || own !== this.cluster.node || !this.cluster.isSettled) continue;
         this.cluster.leave("is silent to other nodes", SILENT_GRACE);
         for (const tell of this.cluster.onSilence) tell(own.name);
       }
     } catch (error) {
-      if (!signal.aborted && !hasCode(error, "UNIMPLEMENTED")) this.#listening = undefined; // The next check calls again.
+      if (hasCode(error, "UNIMPLEMENTED")) return;
     }
+    if (!signal.aborted) this.#listening = undefined; // The next check calls again.
   }
 
   /** Moves the client to some other node, if that has far fewer callers. */

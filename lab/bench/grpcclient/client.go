@@ -88,6 +88,8 @@ type Client struct {
 	appends *pipeline
 	// standby is nil while there is none.
 	standby atomic.Pointer[visit]
+	// leftAt is when it last left a node, if it has. For settledAfter from then on, it heeds no standby.
+	leftAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex // guards the rest
 	// visit is nil between nodes. arrived is closed when the next visit begins.
@@ -154,6 +156,7 @@ func (c *Client) roam() {
 		began := time.Now()
 		var err error
 		next, err = c.stayWith(next, allowed)
+		c.leftAt.Store(new(time.Now()))
 		c.appends.takeBack(err)
 		if time.Since(began) >= settledAfter {
 			allowed, failures = api.PulseTimeout, 0

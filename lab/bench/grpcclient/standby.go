@@ -64,8 +64,10 @@ func (c *Client) standBy(ctx context.Context, w way, own string) error {
 	defer c.standby.Store(nil)
 	go func() {
 		// After any other end, as at a node of release 0.4.0, the connection is still worth keeping.
-		if hearsTakeOver(ctx, w, &api.StandbyRequest{Node: own}, 2) {
-			end(errTakenOver)
+		for hearsTakeOver(ctx, w, &api.StandbyRequest{Node: own}, 2) {
+			if left := c.leftAt.Load(); left == nil || time.Since(*left) >= settledAfter {
+				end(errTakenOver)
+			}
 		}
 	}()
 	for sleep(ctx, checkEvery) {

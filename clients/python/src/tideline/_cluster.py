@@ -97,6 +97,7 @@ class Cluster:
         self._clock: NodeClock | None = None
         # Set from `leave` until the client has left.
         self._is_invited = False
+        self._left_at = -math.inf
         self.starting = StartingLine()
         self.time_slice = TimeSlice()
         self._changed = asyncio.Event()
@@ -214,6 +215,7 @@ class Cluster:
             node = self.standby.take() or self.dial(self.addr_after(1))
             self.addr, self._is_invited = node.addr, False
             await self._visit(node, silence)
+            self._left_at = monotonic()
             self.names.refresh(self.addr)
             if monotonic() - began >= SETTLED_AFTER:
                 silence, failures = SHORTEST_SILENCE, 0
@@ -234,6 +236,11 @@ class Cluster:
             self._move(None, self.names.explain(None))
             await self.names.await_answer(0.25)
             self.names.refresh()
+
+    @property
+    def is_settled(self) -> bool:
+        """One that has lately moved waits out a silence. Each move adds to a load, as all its watches begin again."""
+        return monotonic() - self._left_at >= SETTLED_AFTER
 
     def leave(self, why: str, grace: float) -> None:
         """Moves to the standby, which has asked for that. See Connection.retire."""

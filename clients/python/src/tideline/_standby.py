@@ -66,7 +66,8 @@ class Standby(Twin[Connection]):
             if error.code != "UNIMPLEMENTED" and self._pair == (twin, own):
                 self._pair = None  # The next check calls again.
             return
-        if own is self._cluster.node and twin is self.connection:
+        self._pair = None
+        if own is self._cluster.node and twin is self.connection and self._cluster.is_settled:
             self._cluster.leave(f"{own.addr} is silent to other nodes", SILENT_GRACE)
             for tell in list(self._cluster.on_silence):
                 tell(own.name)
