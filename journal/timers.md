@@ -45,7 +45,22 @@ The last is kept. The garbage includes the benchmark's own strings. A search tha
 
 ## Measured
 
-FIGURES
+`make measure WHAT=timers`: three nodes, 64 shards and the client on 14 cores of a busy machine, with data in memory, beside 10,000 appends a second. Each column is one run. The second had spans of 1 s, and no separators yet. The host was very noisy in the last.
+
+| | aim | B-trees | pages | pages with separators | the same |
+| --- | --- | --- | --- | --- | --- |
+| Settings a second | | 38,000 | 58,000 | 46,000 | 27,000 |
+| A node's growth, just after those | 300 MB | 411 | 503 | 572 | 409 |
+| The same after a restart | 300 MB | | | 254 to 270 | 303 to 322 |
+| An append's p99 without timers | | 5.2 ms | 3.2 | 4.9 | 33 |
+| With a million pending, in three spans | a tenth more | 6.1, 5.7, 5.7 | 2.8, 2.7, 2.9 | 6.6, 4.7, 4.3 | 35, 31, 37 |
+| Checkpoints written in 36 s, of those on the disk | none | 22 of 50 MB | | 2 of 72 MB | 15 of 58 MB |
+| The p99 from a timer's time to a watcher, at 20,000 a second | 50 ms | void | 18 | 19 | void |
+| An append's p99 and longest while the million fires | no delay | | 10.6 and 36 ms | 8.6 and 25 | |
+
+The growth just after a burst is mostly the 320 MB of garbage that a busy node allows itself, whose pages it keeps. A setting leaves over a kilobyte at each node, much of it in decoding the request and making the answer. The two void runs are explained below.
+
+The example engine ended 10,000 runs with each step once and in order, through killed, frozen and drained engines, a killed node, and a restore of a backup that was taken under load (`-engine-runs 10000`, one run).
 
 ## What went wrong
 
@@ -55,10 +70,10 @@ FIGURES
 - **A restore that keeps unsure events** would have had a timer's event, and fired the timer too. The entry is marked, and such a restore leaves it out.
 - **A purged event has lost its field**, so a replay from an older snapshot leaves its timer pending. Such a restore already reports a loss. It now also holds the timers until `confirm-recovery`.
 - Two stories passed without their guards at first. In one the unsure cancellation had been refused as late, and in the other the crowd had fired before the first append was sent.
-- A first measurement had timers 7 s late. Its million had fallen due in the middle of the steady ones, in the same namespace and so in the same line.
+- Two measurements had timers 7 s late. Their million had fallen due in the middle of the steady ones, in the same namespace and so in the same line.
 
 ## Not done
 
 - The record that sets a timer is purged with the default namespace, and not with its stream. Packs index only events by stream.
-- A deletion ends all its stream's timers in one turn, and nothing limits a stream's number.
+- A deletion ends all its stream's timers in one turn, and nothing limits a stream's number. 100,000 took 0.4 s on two busy cores.
 - The packages make two calls for each change, since the first only learns `seen`.

@@ -40,7 +40,7 @@ var (
 	closedEpochs = flag.Int("epochs", 3400, "for epochs, how many closed ones each shard has")
 	workloadFile = flag.String("workload", "workloads/limits/big-map.json", "for epochs, the load and its events")
 	crowd        = flag.Int("crowd", 1_000_000, "for timers, how many are pending")
-	crowdDue     = flag.Duration("crowd-due", 95*time.Second, "for timers, how long after the first is set they fall due")
+	crowdDue     = flag.Duration("crowd-due", 2*time.Minute, "for timers, how long after the first is set they fall due")
 	firstPort    = flag.Int("port", 7450, "for day, epochs and checkpoint, the first of six free ports")
 )
 

@@ -58,11 +58,11 @@ func timers(ctx context.Context) error {
 		}
 	}
 	log.Printf("in %v a node wrote checkpoints of %.1f MB, and it has %.1f MB of them", 3*calm, r.checkpoints().since(before)/1e6, before.since(nil)/1e6)
+	if needed := time.Since(began) + steadyLead + steadyTime + time.Second; needed > *crowdDue {
+		return fmt.Errorf("the steady timers would wait behind the crowd: raise -crowd-due above %v", needed)
+	}
 	if err := r.steadyTimers(ctx); err != nil {
 		return err
-	}
-	if time.Now().After(due) {
-		return fmt.Errorf("the crowd was due too soon: raise -crowd-due above %v", time.Since(began))
 	}
 	time.Sleep(time.Until(due))
 	return beside("while the crowd fires", func() error {
@@ -95,9 +95,12 @@ func (r *rig) setTimers(ctx context.Context, prefix string, n int, at func(i int
 	return setting.Wait()
 }
 
+// The steady timers fall due for steadyTime, which begins steadyLead after the first is set.
+const steadyLead, steadyTime = 6 * time.Second, 10 * time.Second
+
 // steadyTimers prints how long after their time a watcher gets timers that fall due at a steady rate.
 func (r *rig) steadyTimers(ctx context.Context) error {
-	const perSecond, seconds, lead = 20_000, 10, 6 * time.Second
+	const perSecond, seconds = 20_000, int(steadyTime / time.Second)
 	watcher, err := r.client.WatchStreams(ctx, "steady/", client.WatchOptions{})
 	if err != nil {
 		return err
@@ -118,10 +121,10 @@ func (r *rig) steadyTimers(ctx context.Context) error {
 		}
 		return nil
 	})
-	first := time.Now().Add(lead)
+	first := time.Now().Add(steadyLead)
 	watching.Go(func() error {
 		err := r.setTimers(ctx, "steady/", perSecond*seconds, func(i int) time.Time { return first.Add(time.Duration(i) * time.Second / perSecond) })
-		log.Printf("setting the steady ones took %v", (time.Since(first) + lead).Round(time.Millisecond))
+		log.Printf("setting the steady ones took %v", (time.Since(first) + steadyLead).Round(time.Millisecond))
 		return err
 	})
 	if err := watching.Wait(); err != nil {
