@@ -549,7 +549,7 @@ type Request struct {
 	To string `protobuf:"bytes,22,opt,name=to,proto3" json:"to,omitempty"`
 	// With ping: the serial of a token, for token_revoked in the answer. It takes an admin's right.
 	TokenSerial *uint64 `protobuf:"varint,23,opt,name=token_serial,json=tokenSerial,proto3,oneof" json:"token_serial,omitempty"`
-	// With write, renew or lookup: this is a second attempt, sent to the shard's successor because the
+	// With write, renew, lookup or parts: this is a second attempt, sent to the shard's successor because the
 	// writer is silent. The node serves it only as the shard's writer. Until then it holds the request,
 	// and answers RETRY once it has heard from the writer, or has held it for half a second.
 	// With ping: asks whether the cluster has room for hedges. Send none after BUSY.
@@ -2322,7 +2322,10 @@ type Subscribe struct {
 	// A writer that has many subscriptions with this filter may answer CROWDED.
 	MaySpread bool `protobuf:"varint,142,opt,name=may_spread,json=maySpread,proto3" json:"may_spread,omitempty"`
 	// It comes after CROWDED. A follower then ends it with RETRY if it falls behind the writer.
-	Spread        bool `protobuf:"varint,143,opt,name=spread,proto3" json:"spread,omitempty"`
+	Spread bool `protobuf:"varint,143,opt,name=spread,proto3" json:"spread,omitempty"`
+	// To a follower, if Routes.knows_standbys: begin only on becoming the shard's writer, and answer nothing until then.
+	// From is ignored. The first answer is then Response.takeover, or RETRY at any time. Not with parts, group or subset.
+	Standby       bool `protobuf:"varint,400,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2430,6 +2433,13 @@ func (x *Subscribe) GetMaySpread() bool {
 func (x *Subscribe) GetSpread() bool {
 	if x != nil {
 		return x.Spread
+	}
+	return false
+}
+
+func (x *Subscribe) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -3363,6 +3373,10 @@ type Response struct {
 	CutOff bool `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// With id 0: the session's forwarded answers are held up by large ones, which are still arriving.
 	Arriving bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
+	// With id 0: the cluster has lost touch with the writer at this address, and has room for hedges.
+	Silent string `protobuf:"bytes,400,opt,name=silent,proto3" json:"silent,omitempty"`
+	// A standby's first answer, which has nothing else. It comes just before its first entries or mark.
+	Takeover *Takeover `protobuf:"bytes,401,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// With the answer to a ping that has a token_serial: the node knows that this token is revoked.
 	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`
 	// With a scan's LOST: an operator has given those records up.
@@ -3727,6 +3741,20 @@ func (x *Response) GetArriving() bool {
 		return x.Arriving
 	}
 	return false
+}
+
+func (x *Response) GetSilent() string {
+	if x != nil {
+		return x.Silent
+	}
+	return ""
+}
+
+func (x *Response) GetTakeover() *Takeover {
+	if x != nil {
+		return x.Takeover
+	}
+	return nil
 }
 
 func (x *Response) GetTokenRevoked() bool {
@@ -4160,7 +4188,9 @@ type Routes struct {
 	// The histories that recoveries have begun, from the oldest to the node's own.
 	Histories []*History `protobuf:"bytes,200,rep,name=histories,proto3" json:"histories,omitempty"`
 	// Unset by a node that would ignore a write's headers, instead of storing or refusing them.
-	KnowsHeaders  bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
+	KnowsHeaders bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
+	// Set once every member knows Subscribe.standby.
+	KnowsStandbys bool `protobuf:"varint,400,opt,name=knows_standbys,json=knowsStandbys,proto3" json:"knows_standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4251,6 +4281,67 @@ func (x *Routes) GetKnowsHeaders() bool {
 	return false
 }
 
+func (x *Routes) GetKnowsStandbys() bool {
+	if x != nil {
+		return x.KnowsStandbys
+	}
+	return false
+}
+
+// A Takeover says that a standby will be sent every matching record from an offset on. That serves
+// a subscriber whose cursor is at least from and at most to. It drops the entries that it has had.
+type Takeover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_api_session_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Takeover) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Takeover) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4262,7 +4353,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4365,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4378,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *History) GetId() uint64 {
@@ -4321,7 +4412,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4424,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4437,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{32}
+	return file_api_session_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -4486,7 +4577,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4589,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4602,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{33}
+	return file_api_session_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -4928,7 +5019,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5031,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4953,7 +5044,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{34}
+	return file_api_session_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -5067,7 +5158,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5170,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5183,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{35}
+	return file_api_session_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -5200,7 +5291,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5303,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5316,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{36}
+	return file_api_session_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -5273,7 +5364,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5285,7 +5376,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5298,7 +5389,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{37}
+	return file_api_session_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -5348,7 +5439,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[38]
+	mi := &file_api_session_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5360,7 +5451,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[38]
+	mi := &file_api_session_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5415,7 +5506,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[39]
+	mi := &file_api_session_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5427,7 +5518,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[39]
+	mi := &file_api_session_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5648,7 +5739,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\xa1\x04\n" +
+	"\b_history\"\xbc\x04\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
@@ -5661,7 +5752,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1e\n" +
 	"\n" +
 	"may_spread\x18\x8e\x01 \x01(\bR\tmaySpread\x12\x17\n" +
-	"\x06spread\x18\x8f\x01 \x01(\bR\x06spread\x1a\x7f\n" +
+	"\x06spread\x18\x8f\x01 \x01(\bR\x06spread\x12\x19\n" +
+	"\astandby\x18\x90\x03 \x01(\bR\astandby\x1a\x7f\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -5771,7 +5863,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xd6\x10\n" +
+	"\x06_maker\"\xa3\x11\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5821,7 +5913,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
 	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
-	"\barriving\x18[ \x01(\bR\barriving\x12#\n" +
+	"\barriving\x18[ \x01(\bR\barriving\x12\x17\n" +
+	"\x06silent\x18\x90\x03 \x01(\tR\x06silent\x122\n" +
+	"\btakeover\x18\x91\x03 \x01(\v2\x15.tideline.v1.TakeoverR\btakeover\x12#\n" +
 	"\rtoken_revoked\x18] \x01(\bR\ftokenRevoked\x12#\n" +
 	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12%\n" +
 	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
@@ -5899,7 +5993,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +
-	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xa1\x02\n" +
+	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xc9\x02\n" +
 	"\x06Routes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -5909,7 +6003,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12*\n" +
 	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\x123\n" +
 	"\thistories\x18\xc8\x01 \x03(\v2\x14.tideline.v1.HistoryR\thistories\x12#\n" +
-	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\"6\n" +
+	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\x12&\n" +
+	"\x0eknows_standbys\x18\x90\x03 \x01(\bR\rknowsStandbys\".\n" +
+	"\bTakeover\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"6\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"\x83\x01\n" +
@@ -6087,7 +6185,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),                   // 0: tideline.v1.Code
 	(Restart)(0),                // 1: tideline.v1.Restart
@@ -6126,30 +6224,31 @@ var file_api_session_proto_goTypes = []any{
 	(*Instance)(nil),            // 34: tideline.v1.Instance
 	(*Instances)(nil),           // 35: tideline.v1.Instances
 	(*Routes)(nil),              // 36: tideline.v1.Routes
-	(*History)(nil),             // 37: tideline.v1.History
-	(*Route)(nil),               // 38: tideline.v1.Route
-	(*NodeStatus)(nil),          // 39: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),        // 40: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),         // 41: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),       // 42: tideline.v1.SegmentStatus
-	(*Loss)(nil),                // 43: tideline.v1.Loss
-	(*Subscribe_Part)(nil),      // 44: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),         // 45: tideline.v1.Order.Party
-	nil,                         // 46: tideline.v1.Response.CursorsEntry
-	nil,                         // 47: tideline.v1.Instance.MetaEntry
-	nil,                         // 48: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),              // 49: tideline.v1.RunAck
-	(*GroupRef)(nil),            // 50: tideline.v1.GroupRef
-	(*BackupPart_Page)(nil),     // 51: tideline.v1.BackupPart.Page
-	(*SetNamespaceRequest)(nil), // 52: tideline.v1.SetNamespaceRequest
-	(*Namespace)(nil),           // 53: tideline.v1.Namespace
-	(*BackupPart_Floor)(nil),    // 54: tideline.v1.BackupPart.Floor
-	(*Run)(nil),                 // 55: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 56: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 57: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 58: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 59: tideline.v1.Problem
-	(*TimerCounts)(nil),         // 60: tideline.v1.TimerCounts
+	(*Takeover)(nil),            // 37: tideline.v1.Takeover
+	(*History)(nil),             // 38: tideline.v1.History
+	(*Route)(nil),               // 39: tideline.v1.Route
+	(*NodeStatus)(nil),          // 40: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),        // 41: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),         // 42: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),       // 43: tideline.v1.SegmentStatus
+	(*Loss)(nil),                // 44: tideline.v1.Loss
+	(*Subscribe_Part)(nil),      // 45: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),         // 46: tideline.v1.Order.Party
+	nil,                         // 47: tideline.v1.Response.CursorsEntry
+	nil,                         // 48: tideline.v1.Instance.MetaEntry
+	nil,                         // 49: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),              // 50: tideline.v1.RunAck
+	(*GroupRef)(nil),            // 51: tideline.v1.GroupRef
+	(*BackupPart_Page)(nil),     // 52: tideline.v1.BackupPart.Page
+	(*SetNamespaceRequest)(nil), // 53: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 54: tideline.v1.Namespace
+	(*BackupPart_Floor)(nil),    // 55: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 56: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 57: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 58: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 59: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 60: tideline.v1.Problem
+	(*TimerCounts)(nil),         // 61: tideline.v1.TimerCounts
 }
 var file_api_session_proto_depIdxs = []int32{
 	9,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -6158,7 +6257,7 @@ var file_api_session_proto_depIdxs = []int32{
 	20, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
 	23, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
 	24, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	49, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	50, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
 	25, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
 	29, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
 	16, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
@@ -6178,60 +6277,61 @@ var file_api_session_proto_depIdxs = []int32{
 	22, // 23: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
 	19, // 24: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
 	19, // 25: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	44, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	50, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	45, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	51, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
 	22, // 28: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
-	43, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	44, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
 	28, // 30: tideline.v1.Admin.found:type_name -> tideline.v1.Order
 	28, // 31: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	51, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
-	43, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
+	52, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
+	44, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
 	26, // 34: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	41, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	52, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	53, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	45, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	42, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	53, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	54, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	46, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
 	31, // 39: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
 	3,  // 40: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
 	31, // 41: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
 	0,  // 42: tideline.v1.Response.code:type_name -> tideline.v1.Code
 	33, // 43: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 44: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	43, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
-	43, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
-	54, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	46, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	44, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
+	44, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
+	55, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	47, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
 	15, // 49: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
 	0,  // 50: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	55, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	56, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
 	36, // 52: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	39, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	40, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
 	30, // 54: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 55: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	27, // 56: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
-	7,  // 57: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
-	5,  // 58: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	47, // 59: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	34, // 60: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	38, // 61: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	37, // 62: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	40, // 63: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	41, // 64: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	43, // 65: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	48, // 66: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	56, // 67: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	27, // 68: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	57, // 69: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	58, // 70: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	59, // 71: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	60, // 72: tideline.v1.NodeStatus.timers:type_name -> tideline.v1.TimerCounts
-	42, // 73: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	43, // 74: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	37, // 55: tideline.v1.Response.takeover:type_name -> tideline.v1.Takeover
+	4,  // 56: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	27, // 57: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	7,  // 58: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
+	5,  // 59: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	48, // 60: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	34, // 61: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	39, // 62: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	38, // 63: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	41, // 64: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	42, // 65: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	44, // 66: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	49, // 67: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	57, // 68: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	27, // 69: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	58, // 70: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	59, // 71: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	60, // 72: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	61, // 73: tideline.v1.NodeStatus.timers:type_name -> tideline.v1.TimerCounts
+	43, // 74: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	44, // 75: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -6253,15 +6353,15 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[26].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[35].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

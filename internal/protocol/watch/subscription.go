@@ -45,6 +45,10 @@ type Subscription struct {
 	id        uint64
 	filter    record.Filter
 	credit    *allowance
+	// preface is set from TakeOver until announce.
+	preface *api.Takeover
+	// freePages is how many more it may be sent without waiting for the budget. See standby.go.
+	freePages int
 
 	// audience is nil while the subscription is behind, and next is then its cursor.
 	audience *audience
@@ -92,13 +96,17 @@ func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter recor
 
 // Start begins a subscription that has just been added, as Subscribe describes.
 func (s *Subscription) Start(from *uint64) {
-	switch h := s.hub; {
+	h, missed := s.hub, s.next
+	if from != nil && h.log.PastSkipped(record.Offset(*from)) < s.next {
+		missed = h.skipUnmatched(s.filter, record.Offset(*from))
+	}
+	switch {
 	case s.Subset != nil:
 		s.sendSubset(true)
 	case from != nil && s.hasState() && h.log.Diverged(record.Offset(*from)):
 		s.resync(s.next)
-	case from != nil && h.log.PastSkipped(record.Offset(*from)) < s.next && h.skipUnmatched(s.filter, record.Offset(*from)) < s.next:
-		s.next = h.skipUnmatched(s.filter, record.Offset(*from))
+	case missed < s.next:
+		s.next = missed
 		s.Mark()
 		h.watches.schedule(s)
 	case from == nil && s.hasState():
@@ -142,6 +150,7 @@ func (s *Subscription) ofEvents() bool {
 func (s *Subscription) goLive() {
 	s.hub.Publish() // Its audience may have matches from before that cursor.
 	s.excused, s.strays, s.lookouts = nil, nil, nil
+	s.freePages = 0
 	s.audience, s.hub.live.next = s.hub.live.audienceOf(s), s.next
 	s.audience.add(s, &s.inAudience)
 }
@@ -179,6 +188,7 @@ func (s *Subscription) fallBehind() { s.fallBehindAt(s.cursor()) }
 
 // fallBehindAt leaves the records from next on to be read from the log.
 func (s *Subscription) fallBehindAt(next record.Offset) {
+	s.announce()
 	s.leaveAudience()
 	s.next = next
 	s.flushTo(next)
@@ -221,6 +231,7 @@ func (s *Subscription) flushTo(next record.Offset) {
 	if len(s.batch) == 0 {
 		return
 	}
+	s.announce()
 	slabs, entries, bytes := &s.hub.watches.Slabs, s.batch, s.batchBytes
 	if s.batchBytes = 0; cap(s.batch) > keptBatch {
 		s.batch = nil
@@ -250,6 +261,7 @@ func (s *Subscription) Mark() {
 		return
 	}
 	s.settle()
+	s.announce()
 	s.conn.Send(s.position())
 }
 
