@@ -283,6 +283,11 @@ func (c *Cluster) Chance(p float64) bool { return p > 0 && c.Rand.Float64() < p 
 // Map returns the newest map that any node has had, or nil before the founding.
 func (c *Cluster) Map() *shardmap.Map { return c.newest }
 
+// IsSkipped reports whether some node's map has passed over an offset, even one that is ahead of the epoch store.
+func (c *Cluster) IsSkipped(shard record.ShardID, offset record.Offset) bool {
+	return c.checker.IsSkipped(shard, offset)
+}
+
 // ShardOf returns the shard of a stream or service.
 func (c *Cluster) ShardOf(name string) record.ShardID {
 	return record.ShardID(api.ShardOf(name, c.config.Shards))

@@ -15,7 +15,7 @@ import (
 // then records. A writer begins to serve when it gets there.
 func (s *Shard) catchUp() {
 	st := &s.state
-	if !s.isReplica || st.suspended {
+	if !s.isReplica || st.suspended || st.loaded && s.Info().IsHalfwayThroughLoneLeap() {
 		return
 	}
 	s.passSkipped()
@@ -53,7 +53,7 @@ func (s *Shard) isFarBehind(behind record.Range) bool {
 func (s *Shard) passSkipped() {
 	st, info := &s.state, s.Info()
 	from, end := st.applied, info.PastUnused(st.applied)
-	if !st.loaded || st.suspended || from == end || end > s.window.start || info.Fork.Overrules(end, st.forkedIn) {
+	if !st.loaded || st.suspended || from == end || end > s.window.start || info.Fork.Overrules(end, st.forkedIn) || info.IsHalfwayThroughLoneLeap() {
 		return
 	}
 	if shardmap.PastAll(from, info) == end {

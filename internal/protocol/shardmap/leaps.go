@@ -104,6 +104,11 @@ func (s *Shard) IsHalfwayThroughLeap() bool {
 	return s.WillLeap && len(s.Leaps) > 0 && s.Open().Skipped > 0 && s.Leaps[len(s.Leaps)-1].Offsets.To == s.Open().Start
 }
 
+// IsHalfwayThroughLoneLeap reports whether no state may go to the open epoch's start, since leapOverCursor will distrust a cursor there.
+func (s *Shard) IsHalfwayThroughLoneLeap() bool {
+	return s.IsHalfwayThroughLeap() && s.Leaps[len(s.Leaps)-1].Lone
+}
+
 // leapOverCursor is LeapOver, but also takes the start of a planned epoch that stayed empty after a Lone leap.
 // The writer's last records may have moved that start up to a cursor of a forgotten epoch.
 func (s *Shard) leapOverCursor(cursor record.Offset) (Leap, bool) {

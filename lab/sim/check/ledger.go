@@ -163,6 +163,11 @@ func (c *Checker) Leapt(shard record.ShardID, r record.Range) {
 	s.leaps = s.leaps.Add(r)
 }
 
+// IsSkipped reports whether some map has passed over an offset.
+func (c *Checker) IsSkipped(shard record.ShardID, offset record.Offset) bool {
+	return c.ledger.shards[shard].leaps.Has(offset)
+}
+
 func (l *ledger) requireKnown(shard record.ShardID, offset record.Offset) {
 	if base := l.shards[shard].base; offset < base {
 		l.failf("P4", "an answer goes back to offset %d of shard %d, though all below %d was trimmed long ago", offset, shard, base)

@@ -233,6 +233,9 @@ func (u *user) offset(shard record.ShardID) *uint64 {
 		return nil
 	}
 	offset := pick(u.s.Rand, u.shardNext[shard], u.s.Rand.Uint64N(u.shardNext[shard]+1))
+	if start := uint64(u.s.Map().Recorded().Shards[shard].Open().Start); offset > start && u.s.IsSkipped(shard, record.Offset(offset-1)) {
+		offset = start // No reader has a cursor inside a skip, and one that the epoch store has yet to record may become a leap.
+	}
 	for offset > 0 {
 		leap, inside := u.s.Map().Shards[shard].LeapOver(record.Offset(offset))
 		if !inside {
