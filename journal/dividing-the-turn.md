@@ -4,7 +4,7 @@
 
 One thread takes all of a node's turns. It was what gave out [on five small machines](measurements/five-small-machines.md), and on larger ones at about twice Harborline's load, with half of each machine idle. The aims were half of its time for each append, and 0.8 of the nodes' CPU.
 
-**Both aims are missed.** The thread's time fell to about 0.72 where it is short of CPU, of which half is work that moved to other threads. Total CPU is as it was. At full load on one machine, where the thread is not full, no gain shows in any wait.
+**Both aims are missed.** The thread's time fell to about 0.72 where it is full, of which half is work that moved to other threads. Where nothing moves, its turns take 0.8 to 0.95. Total CPU is as it was. At full load on one machine, where the thread is not full, no gain shows in any wait.
 
 ## The roofline
 
@@ -28,14 +28,14 @@ Samples of `perf` at 2,000 a second for 4 s, in all nodes together. The load is 
 | helpers that apply | not noted | not noted | 1,050 |
 | all threads | 46,404 | 47,016 | 44,418 |
 
-With five nodes at scale 0.3, the thread took 21,720 before and 15,890 after, its turns 15,148 and 12,741, and all threads 55,282 and 56,588. The p99 was 134 ms before and 234 after. It was also higher in the table's last column, at 216 against 147. Spacing decides those waits, and we don't know whether the link thread's hop adds to them.
+With five nodes at scale 0.3, the thread took 21,720 before and 15,890 after, its turns 15,148 and 12,741, and all threads 55,282 and 56,588. The p99 was 134 ms before and 234 after. It was also higher in the table's last column, at 216 against 147. [More threads were part of the cause](#more-threads-hurt-on-a-full-machine).
 
 ## What changed
 
 | step | change | by itself |
 | --- | --- | --- |
 | first | **All applying waits for the flush,** in groups of 64 records. Each sync and acknowledgement had asked for the memory of records that it then didn't commit. **A follower that nobody reads from applies every 10 ms.** That is less than any suspicion takes, so a takeover finds nothing left. | `lab/hotpath`'s calm turns went from 27.3 to 22.8 µs, while its other stages fell by 7% too. |
-| first | **The link thread joins at 85% of the time that the protocol thread can get,** and not at 92% of the clock, which a thread that waits for a CPU never reaches. | About 2,200 samples moved. |
+| first | **The link thread joins by the time that the protocol thread can get** (then at 85% of it), and not at 92% of the clock, which a thread that waits for a CPU never reaches. | About 2,200 samples moved. |
 | first | Renewals and probes ask for their memory, and leases are found through a table that can be prefetched. | The table's row, less about 100 for the prefetching. |
 | first | Socket threads keep the answers that are held for an exchange, and the heap of due links has copies of their times. | The table's row, and 60 in sending. |
 | first | A TLS write of several records is one system call. The threads yield by `runtime.goyield`. | Not measured. |
@@ -43,11 +43,29 @@ With five nodes at scale 0.3, the thread took 21,720 before and 15,890 after, it
 | second | **Probes ride with records** while a follower has acknowledged some in the last tick, and has under 25 ms of them in flight. | In a story, no probe has a packet of its own. On real nodes it was not seen: under spacing, more than that was probably in flight. |
 | later | Sweeps ask for 32 shards at a time, and for a shard's first leases. The search for refills rests for a sweep. | The lease sweep fell by a tenth at most. |
 
+## More threads hurt on a full machine
+
+Three nodes at scale 0.42 on the 14 threads, with switches. These are single runs, the only three of eight from which the host withheld nothing:
+
+| | p50 / p99, ms | server cores |
+| --- | --- | --- |
+| the link thread from 85%, and helpers | 43 / 105 | 5.1 |
+| no link thread | 26 / 64 | 4.8 |
+| and no helpers | 18 / 64 | 4.6 |
+
+The protocol thread was not full there. It waited for a CPU, and so did each thread that it handed work to. So now:
+
+- The link thread joins at 92% of the time that the protocol thread can get, which counts as 70% at least.
+- While that thread waits for a CPU for a fifth of its time, helpers start only if the link thread is at work.
+
+**That is not shown to be enough.** With the first limit but not its floor, and 1.3 to 2.5 cores withheld, the p99 was 0.9 to 1.2 s in three runs, against 0.23 to 0.56 s for 081193fc. With the floor it was 222 ms against 168 in one quiet pair, and 608 ms in a run that lost 0.7 cores.
+Those builds also [space clients less for want of CPU](exchanges.md), and sent half as many segments again. The two changes were not told apart.
+
 ## At full load
 
 `silent.json` with TLS and a shorter run, on a machine of 32 threads that the generator shared. The versions ran in turn. The host withheld 0.65 to 1.8 cores from every run, so all of them are weak evidence.
 
-| | 081193fc | after |
+| | 081193fc | after the second step |
 | --- | --- | --- |
 | the protocol thread's time in turns | 41 to 50% | 40 to 47% |
 | server cores | 10.4, 10.5, 10.5 | 10.5, 10.6, 10.7 |
