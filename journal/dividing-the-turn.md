@@ -58,7 +58,7 @@ The protocol thread was not full there. It waited for a CPU, and so did each thr
 - The link thread joins at 92% of the time that the protocol thread can get, which counts as 70% at least.
 - While that thread waits for a CPU for a fifth of its time, helpers start only if the link thread is at work.
 
-**That is not shown to be enough.** With the first limit but not its floor, and 1.3 to 2.5 cores withheld, the p99 was 0.9 to 1.2 s in three runs, against 0.23 to 0.56 s for 081193fc. With the floor it was 222 ms against 168 in one quiet pair, and 608 ms in a run that lost 0.7 cores.
+**That is not shown to be enough.** With the first limit but not its floor, and 1.3 to 2.5 cores withheld, the p99 was 0.9 to 1.2 s in three runs, against 0.23 to 0.56 s for 081193fc. With the floor it was 222 ms in a quiet run, against 168 and 127, and 608 ms in one that lost 0.7 cores. A quiet run without the floor had 360 ms, though its link thread seldom joined.
 Those builds also [space clients less for want of CPU](exchanges.md), and sent half as many segments again. The two changes were not told apart.
 
 ## At full load
