@@ -8,7 +8,7 @@ The review's trial had each client keep one packet unanswered, and each node lea
 
 ## What was built
 
-- **The spacing, T** (`protocol/exchange`). It grows by the delay that *all* partners' pongs share beyond their quickest, or by the wait of clients' requests, once that has stood above 4 ms for 40 ms. So it sees a full network and a full CPU alike, and neither a far zone nor one slow partner. It always decays, in about a second, and so settles at about 16 times the queue's mean excess, or [twice a wait for the CPU](#a-wait-for-the-cpu-counts-for-less). It doesn't grow below 2,000 packets a second.
+- **The spacing, T** (`protocol/exchange`). It grows by the delay that *all* partners' pongs share beyond their quickest, or by the wait of clients' requests, once that has stood above 4 ms for 40 ms. So it sees a full network and a full CPU alike, and neither a far zone nor one slow partner. It always decays, in about a second, and so settles at about 16 times the queue's mean excess. It doesn't grow below 2,000 packets a second.
 - **The client waits, and not the node** (`clientcore/gate.go`). A link sends one packet in each T, and waits for an answer for up to 3T. The node answers as soon as it has all of that packet's answers, or after T. Deliveries wait up to T for an answer to ride with.
 - **TCP's acknowledgements ride too.** While T is above 0 the client clears `TCP_QUICKACK` before each read. Linux holds an acknowledgement for 40 ms, so above a T of 35 ms the node holds its answers for the rest.
 - **Turns are T/12 apart,** since replication's packets come out of the same ration.
@@ -31,13 +31,13 @@ The run of 653 ms was not traced. The calm runs follow the host, so they show no
 
 With five nodes on one core each, TLS and scale 0.35, one pair had 10 / 105 with the spacing and 5 / 107 without. With three nodes on one shared core, at 10,000 appends a second, one pair had 33 / 198 and 49 / 290. So **no sure gain is shown where only CPU is short,** and the median can be worse.
 
-## A wait for the CPU counts for less
+## A smaller spacing for the CPU, which lost
 
 On a machine that was only just too slow, [waits were two to three times 0.4.0's](the-longer-failover.md#after-it-was-taken-out). A log of every tick, with five nodes on four cores, showed why T was on. Pings waited 7 to 13 ms and requests 8 to 10, most of which is the stretched pacing of rounds. That passed for a queue, and T settled at 20 to 60 ms. It saved a quarter of the segments but only 2% of the CPU, so the wait stayed, and T was added to it.
 
-Now the part of a ping's delay that a wait for a turn at each end can't explain raises T as before. The rest counts only beyond 12 ms, and T settles at twice that. A failover's rush of 40 ms for 200 ms then raises it to about 10 ms, and not to 100.
+In a trial (79f51ebc), only the part of a ping's delay that a wait for a turn at each end can't explain raised T as before. The rest counted only beyond 12 ms, and T settled at twice that. A failover's rush of 40 ms for 200 ms then raised it to about 10 ms, and not to 100.
 
-| | before | after |
+| | as kept | the trial |
 | --- | --- | --- |
 | the simulator, with half of each CPU taken in spells of up to 20 ms: p50 / p99 | 31 / 223 | 15 / 95 |
 | spells of up to 30 ms | 40 / 205 | 30 / 139 |
@@ -50,7 +50,9 @@ The replay was with a threshold of 15 ms, and `scarce.json` with one of 4 ms. Th
 
 **A second cause was found by reading.** Each link's release was a deadline for the next turn, and the poller paces turns only up to their deadline. Among hundreds of links one is always about to be due, so any spacing switched the pacing of turns off, its own T/12 included. The simulator paces turns in another place, and so never showed it. Releases now wait for the next turn, which is at most a tick away. What that gains by itself was not measured.
 
-**The gain on real nodes is not shown.** The quiet machine that we had carried the full load even on 25 of its threads, with a p99 of 23 to 33 ms for every build. On a shared one, equal settings differed twofold from one run to the next, and as much between phases of 3 s in one run. There, runs with no spacing had a p50 of 42 and 47 ms, the old rule 77 and 99, a first version of the new one 71 and 78, and 0.4.0 had 25. Where CPU was very short, one pair had 91 with the old rule and 130 with no spacing, so it was kept for that case.
+**The trial was taken out, since it did harm on real nodes.** With three nodes, TLS and scale 0.42 on 14 cores that the clients shared, and releases no longer setting deadlines, its calm p50 / p99 were 159 / 408 and 162 / 300 ms, against 60 / 140 and 65 / 168. A probe's p99 was about equal. The rest was the generator's, since more packets cost the clients' CPU too. So a long spacing pays where packets are what fills the machine, and costs up to twofold where other work does, as in the simulator. We found no signal that tells those apart.
+
+**Other runs showed no gain from it.** The quiet machine that we had carried the full load even on 25 of its threads, with a p99 of 23 to 33 ms for every build. On a shared one, equal settings differed twofold from one run to the next, and as much between phases of 3 s in one run. There, runs with no spacing had a p50 of 42 and 47 ms, the old rule 77 and 99, a first version of the new one 71 and 78, and 0.4.0 had 25. Where CPU was very short, one pair had 91 with the old rule and 130 with no spacing, so it was kept for that case.
 
 A search for the T that makes the wait shortest was not built: with that much noise, each comparison would take many seconds.
 

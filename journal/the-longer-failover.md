@@ -66,4 +66,4 @@ The first machine was too slow for the load, even when nothing was stolen. Each 
 | 0.4.0 | 253, 89 (0.2); 323, 93 (0.2); 379, 116 (2.0); 2,146, 1,035 (1.7); 5,508, 3,934 (3.6); 9,705, 7,119 (6.3) |
 | ebc8c68c | 577, 233 (0.1); 690, 162 (1.0); 834, 261 (1.8); 904, 281 (1.2); 947, 292 (2.5); 3,260, 965 (3.8) |
 
-**So where CPU is only just short, the new nodes wait two to three times as long, and where it is very short they wait less.** They sent fewer segments there, so [the spacing](exchanges.md) was on, and is the likely cause of both. It saves packets, and on that machine those were not what was scarce. A wait for the CPU [now raises it far less](exchanges.md#a-wait-for-the-cpu-counts-for-less).
+**So where CPU is only just short, the new nodes wait two to three times as long, and where it is very short they wait less.** They sent fewer segments there, so [the spacing](exchanges.md) was on, and is the likely cause of both. It saves packets, and on that machine those were not what was scarce. Any spacing also switched off the pacing of turns, which is [mended](exchanges.md#a-smaller-spacing-for-the-cpu-which-lost), but whether that ends this loss is not shown. A smaller spacing for the CPU did harm elsewhere.

@@ -91,8 +91,6 @@ type Queueing struct {
 	Longest time.Duration
 	// Least is the wait that the pongs of all partners in reach share. Neither jitter nor a slow partner adds much to it.
 	Least time.Duration
-	// ForTurns is how much of such a wait is no queue in the network: a ping waits for a turn at each end.
-	ForTurns time.Duration
 	// Dropping is set if packets have just been lost with most of them, as when this node's queue is too short to show as a wait.
 	Dropping bool
 }
@@ -120,7 +118,7 @@ func (d *Detector) measureQueueing() (q Queueing) {
 			q.Longest = max(q.Longest, delay)
 		}
 	}
-	q.ForTurns, q.Dropping = 2*d.load.WaitForTurn(), 2*losing > len(delays)
+	q.Dropping = 2*losing > len(delays)
 	if slices.Sort(delays); len(delays) > 0 {
 		q.Own = delays[(len(delays)-1)/2]
 	}

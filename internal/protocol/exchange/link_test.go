@@ -181,17 +181,12 @@ func TestWhatRaisesTheSpacing(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay, lasting time.Duration
 		packets        int
-		forCPU         time.Duration
 		least, most    time.Duration
 	}{
-		"a queue that stands":        {30 * ms, time.Second, many, 0, 80 * ms, timing.LongestSpacing},
-		"a short one":                {6 * ms, 10 * time.Second, many, 0, ms, 20 * ms},
-		"one late ping":              {80 * ms, 30 * ms, many, 0, 0, 0},
-		"a queue of large packets":   {30 * ms, time.Second, few, 0, 0, 0},
-		"a CPU that is just short":   {10 * ms, 10 * time.Second, many, 20 * ms, 0, 0},
-		"the rush of a failover":     {40 * ms, 200 * ms, many, 80 * ms, 0, 15 * ms},
-		"a CPU that is very short":   {60 * ms, 3 * time.Second, many, 60 * ms, 60 * ms, timing.LongestSpacing},
-		"a queue beside a short CPU": {50 * ms, 200 * ms, many, 20 * ms, 50 * ms, timing.LongestSpacing},
+		"a queue that stands":      {30 * ms, time.Second, many, 80 * ms, timing.LongestSpacing},
+		"a short one":              {6 * ms, 10 * time.Second, many, ms, 20 * ms},
+		"one late ping":            {80 * ms, 30 * ms, many, 0, 0},
+		"a queue of large packets": {30 * ms, time.Second, few, 0, 0},
 	} {
 		var s Spacing
 		for at := -time.Second; at < c.lasting; at += timing.Tick {
@@ -199,7 +194,7 @@ func TestWhatRaisesTheSpacing(t *testing.T) {
 			if at < 0 {
 				delay = 0
 			}
-			s.Tick(timing.Tick, Delays{All: delay, ForCPU: c.forCPU}, c.packets)
+			s.Tick(timing.Tick, Delays{All: delay}, c.packets)
 		}
 		if s.Now() < c.least || s.Now() > c.most {
 			t.Errorf("%s: the spacing is %v, want %v to %v", name, s.Now(), c.least, c.most)

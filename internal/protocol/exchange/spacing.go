@@ -18,9 +18,6 @@ const (
 
 // A Spacing finds T. It grows with a queue that stands, and always decays. So it settles at a multiple of the queue's
 // mean, and a delay that it can't shorten, such as a noisy host's, costs only that much.
-//
-// The multiple is about 16 for a queue in the network, which fewer packets empty. It is 2 for a wait for the CPU,
-// since packets are only part of a node's work, and a long spacing would add more to that wait than it took away.
 type Spacing struct {
 	exact, stated time.Duration
 	// forLoss is the least that lost packets call for.
@@ -38,8 +35,8 @@ func (s *Spacing) TurnGap() time.Duration { return s.stated / turnsPerSpacing }
 
 // Delays are how long work has waited in queues.
 type Delays struct {
-	// All is the whole wait, and ForCPU the most of it that waits for turns can explain.
-	All, ForCPU time.Duration
+	// All is the wait, whether for the network or for a CPU.
+	All time.Duration
 	// Dropping is set if the node's packets are being lost.
 	Dropping bool
 }
@@ -56,9 +53,7 @@ func (s *Spacing) Tick(step time.Duration, delays Delays, packets int) {
 	}
 	step = min(step, timing.LongestTick)
 	if s.standingFor >= timing.SpaceAfter && s.hasManyPackets() {
-		inNetwork := min(excess, delays.All-delays.ForCPU-s.TurnGap(), timing.LongestExcess)
-		forCPU := min(delays.All-timing.SpaceAtCPUDelay-s.TurnGap(), timing.LongestSpacing)
-		s.exact += max(scale(inNetwork, step, timing.SpacingRises), scale(forCPU, step, timing.SpacingRisesForCPU), 0)
+		s.exact += scale(min(excess, timing.LongestExcess), step, timing.SpacingRises)
 	}
 	s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
 	s.followLoss(step, delays.Dropping)

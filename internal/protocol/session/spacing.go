@@ -15,7 +15,7 @@ const lagPerSpacingDelay = 2
 // TickSpacing measures the delay for the last step of time. A node that is stopping holds nothing back.
 func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
 	queueing := set.detector.Queueing()
-	delays := exchange.Delays{All: max(queueing.Least, set.rationing.writeLag()/lagPerSpacingDelay), ForCPU: queueing.ForTurns}
+	delays := exchange.Delays{All: max(queueing.Least, set.rationing.writeLag()/lagPerSpacingDelay)}
 	delays.Dropping = queueing.Dropping
 	set.spacing.Tick(step, delays, set.exchanges.TakePackets()+relayedPackets)
 	if stopping {

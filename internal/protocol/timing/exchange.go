@@ -11,10 +11,6 @@ const (
 	// In each SpacingRises, it grows by the delay beyond that, up to LongestExcess.
 	SpacingRises  = 60 * time.Millisecond
 	LongestExcess = 30 * time.Millisecond
-	// It shortens a wait for the CPU far less. So it grows only by the part of that beyond SpaceAtCPUDelay,
-	// which is more than the pacing of rounds explains, and takes SpacingRisesForCPU to do so.
-	SpaceAtCPUDelay    = 12 * time.Millisecond
-	SpacingRisesForCPU = 500 * time.Millisecond
 	// With no queue it shrinks to about a third in SpacingFalls. It heads for -SpacingTail, and so reaches 0.
 	SpacingFalls = 1000 * time.Millisecond
 	SpacingTail  = 5 * time.Millisecond

@@ -6,10 +6,6 @@ var scarcityHeuristics = []Heuristic{
 		story("TestScarcePacketsMakeBatchesGrow"), []Edit{
 			{"protocol/exchange/spacing.go", "s.standingFor >= timing.SpaceAfter &&", "false &&"},
 		}},
-	{"spacing-for-cpu", "a CPU that is only just short gets a long spacing, which doubles the waits",
-		story("TestACPUThatIsJustShortAddsLittleWait"), []Edit{
-			{"protocol/session/spacing.go", "ForCPU: queueing.ForTurns", "ForCPU: 0"},
-		}},
 	{"spacing-for-loss", "a node whose short queue drops packets sends no fewer",
 		story("TestDroppedPacketsMakeBatchesGrow"), []Edit{
 			{"protocol/exchange/spacing.go", "if dropping && ", "if false && "},

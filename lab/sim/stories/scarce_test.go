@@ -107,34 +107,6 @@ func TestPlentyOfPacketsAddsNoWait(t *testing.T) {
 	s.expectNoSpacing()
 }
 
-// Other work takes half of each node's CPU. A spacing can't give that back.
-func TestACPUThatIsJustShortAddsLittleWait(t *testing.T) {
-	const spell = 20 * time.Millisecond
-	random := rand.New(rand.NewPCG(0, 0)) // The spells are the same whatever the cluster does.
-	upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
-	cluster := begin(t, sim.Config{Nodes: throngNodes, Shards: throngShards, FiniteCPU: true})
-	for _, n := range cluster.Nodes {
-		n.ScaleCPU(20)
-		var steal func()
-		steal = func() {
-			n.Occupy(upTo(spell))
-			cluster.After(spell/2+upTo(spell), steal)
-		}
-		steal()
-	}
-	s := joinThrong(cluster, (*sim.Cluster).NewClient)
-	s.Run(time.Second)
-	// The waits themselves differ twofold between seeds. Each has the spacing added to it.
-	var sum, samples time.Duration
-	s.Every(10*time.Millisecond, func() {
-		for _, n := range s.Nodes {
-			sum, samples = sum+n.Spacing(), samples+1
-		}
-	})
-	s.measure(time.Second)
-	atMost(s.story, "mean spacing", sum/samples, 15*time.Millisecond)
-}
-
 func (s *throng) expectNoSpacing() {
 	s.t.Helper()
 	for _, n := range s.Nodes {
