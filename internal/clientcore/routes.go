@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/prefetch"
 )
 
 // A shard is the route to one shard, and the work that waits on it.
@@ -108,6 +109,7 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 // mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
 func (s *Session) mergeRoutes(r *api.Routes) {
 	s.knowsHeaders = s.knowsHeaders || r.KnowsHeaders
+	s.knowsStandbys = s.knowsStandbys || r.KnowsStandbys
 	if s.shards == nil {
 		s.cluster, s.histories, s.maxEventBytes = r.Cluster, r.Histories, int(r.MaxEventBytes)
 		s.shards = make([]shard, r.ShardCount)
@@ -123,6 +125,9 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 	if len(nodes) > 0 && (s.members == nil || r.Version > s.version) {
 		s.members, s.version = nodes, r.Version
 	}
+	for _, route := range r.Shards {
+		prefetch.Value(&s.shards[route.Shard])
+	}
 	now := s.world.Now()
 	for _, route := range r.Shards {
 		sh := &s.shards[route.Shard]
@@ -137,6 +142,9 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		if route.Epoch != sh.epoch || !slices.Equal(replicas, sh.replicas) {
 			s.reroute(sh, route.Epoch, replicas, now)
 		}
+	}
+	if slices.ContainsFunc(s.nodes, (*node).isWatchedInVain) {
+		s.moveWatchesSoon(now)
 	}
 	for _, m := range s.groupMembers.items {
 		m.findNodes()
@@ -170,11 +178,11 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
 	writer := sh.writer()
+	if writer != before {
+		s.noteNewWriter(before, writer, now)
+	}
 	if writer == nil {
 		return
-	}
-	if before != nil && writer != before {
-		s.vigil.rushEnds, before.lostShard = now+failoverRush, true
 	}
 	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
 		s.revive(writer)
@@ -193,13 +201,41 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 	}
 	sh.eachQueue((*writeQueue).redirect)
 	for _, t := range sh.tasks.items {
-		if _, isWatch := t.(swept); isWatch && before != nil {
-			sh.watchesMove = true
-		} else {
+		u, _ := t.(*Subscription)
+		switch _, isWatch := t.(swept); {
+		case !isWatch || before == nil:
 			t.redirect()
+		case u == nil || !u.followStandby():
+			sh.watchesMove = true
+			s.moveWatchesSoon(now)
 		}
 	}
-	if before != nil && !s.watchesMove.armed {
+}
+
+// noteNewWriter shuns a node that has lost all its shards, and so has probably failed. It stays in the routes
+// as a follower for a while, so nothing else would take watches off it, or keep crowded ones away.
+func (s *Session) noteNewWriter(before, writer *node, now time.Duration) {
+	if writer != nil {
+		writer.shards++
+	}
+	if before == nil {
+		return
+	}
+	s.vigil.rushEnds = now + failoverRush
+	if before.shards--; before.shards == 0 {
+		before.shunnedUntil = now + shunFor
+	}
+}
+
+func (n *node) isShunned() bool { return n.shunnedUntil != 0 && n.s.world.Now() < n.shunnedUntil }
+
+// isWatchedInVain reports whether some watch may have chosen a follower that is shunned.
+func (n *node) isWatchedInVain() bool {
+	return n.isShunned() && n.link != nil && n.link.subscriptions > 0 && n.wasFollowed
+}
+
+func (s *Session) moveWatchesSoon(now time.Duration) {
+	if !s.watchesMove.armed {
 		s.timers.set(&s.watchesMove, now+s.jitter(min(5*s.usualWait/2, watchesFollow)))
 	}
 }
@@ -213,20 +249,10 @@ func (s *Session) noteWait(took time.Duration) {
 // moveWatches has the watches follow the routes that have changed since it last ran. It runs one or two usual
 // waits after the change, so that in a loaded cluster the appends which were held up get the CPUs first.
 func (s *Session) moveWatches() {
+	all := slices.ContainsFunc(s.nodes, (*node).isWatchedInVain)
 	for _, sh := range s.activeShards() {
-		if sh.watchesMove {
+		if all || sh.watchesMove {
 			sh.redirectWatches()
-		}
-	}
-	// A node that has lost all its shards has probably failed, and no route says so to those who watch it as a follower.
-	for _, n := range s.nodes {
-		watched := n.lostShard && n.link != nil && n.link.subscriptions > 0
-		if n.lostShard = false; watched && !s.isWriter(n) {
-			n.shunned = true
-			for _, sh := range s.activeShards() {
-				sh.redirectWatches()
-			}
-			n.shunned = false
 		}
 	}
 }
@@ -240,14 +266,7 @@ func (sh *shard) redirectWatches() {
 	}
 }
 
-func (s *Session) isWriter(n *node) bool {
-	for i := range s.shards {
-		if s.shards[i].writer() == n {
-			return true
-		}
-	}
-	return false
-}
+func (s *Session) isWriter(n *node) bool { return n.shards > 0 }
 
 // A choice says which of a shard's replicas some work may use.
 type choice uint8
@@ -274,10 +293,11 @@ func (s *Session) choose(sh *shard, c choice, rotation int) (*node, *link) {
 	}
 	for i := range candidates {
 		n := candidates[(rotation+i)%len(candidates)]
-		if n.shunned {
+		if n.isShunned() {
 			continue
 		}
 		if l := s.reach(n); l.healthy() {
+			n.wasFollowed = true
 			return n, l
 		}
 		if c == preferFollower && n.link != nil && n.link.state == dialling && n.failures == 0 {
@@ -308,6 +328,6 @@ func (sh *shard) misplaced(a *attempt, c choice) bool {
 	case c == writerOnly:
 		return a.node != sh.writer()
 	default:
-		return !slices.Contains(sh.replicas, a.node) || ((a.link.state == suspect || a.node.shunned) && len(sh.replicas) > 1)
+		return !slices.Contains(sh.replicas, a.node) || ((a.link.state == suspect || a.node.isShunned()) && len(sh.replicas) > 1)
 	}
 }
