@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"os"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ func (k *Keepalives) Note(now time.Duration, addr string, e *Envelope) (wake boo
 	if p.empty == nil || p.empty.From != e.From {
 		p.empty = &Envelope{From: e.From}
 	}
-	p.gap, p.sentAt, p.until = e.Heartbeat.KeepaliveGap(), now, now+timing.KeepaliveFor
+	p.gap, p.sentAt, p.until = trialGap, now, now+timing.KeepaliveFor
 	return wake
 }
 
@@ -64,3 +65,5 @@ func (k *Keepalives) Send(now time.Duration, send func(addr string, e *Envelope)
 	}
 	return next
 }
+
+var trialGap, _ = time.ParseDuration(os.Getenv("KGAP"))
