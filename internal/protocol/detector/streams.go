@@ -42,12 +42,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 	// While this node was late it wasn't listening, and that is no fault of the others.
 	step := min(now-d.watchedAt, timing.Tick)
 	d.watchedAt = now
-	shortest, least := timing.Forever, timing.Forever
-	for _, member := range d.host.Map.Members {
-		if member.ID != d.host.ID() {
-			least = min(least, d.state(member.ID).stream.gap+step)
-		}
-	}
+	shortest := timing.Forever
 	for _, member := range d.host.Map.Members {
 		if member.ID == d.host.ID() {
 			continue
@@ -60,7 +55,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 			if s.stream.timed {
 				d.gaps.Note(s.stream.gap, s.stream.slack)
 				if s.stream.gap > 5*time.Millisecond {
-					d.host.Log.Info("GAP", "peer", member.Addr, "us", s.stream.gap.Microseconds(), "at", time.Now().UnixMicro(), "least", least.Microseconds())
+					d.host.Log.Info("GAP", "peer", member.Addr, "us", s.stream.gap.Microseconds(), "at", time.Now().UnixMicro(), "least", step.Microseconds())
 				}
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
