@@ -2,6 +2,8 @@ package session
 
 import (
 	"cmp"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -123,6 +125,9 @@ func (s *Session) refreshRoutes() {
 
 // planPush has every client told of the writers that have changed, from a time on.
 func (set *Set) planPush(at time.Duration) {
+	if trial("L") {
+		at += 60 * time.Millisecond
+	}
 	set.pushes.covered = set.routes.movedAt
 	for rank := range set.pushes.rounds {
 		round, due := &set.pushes.rounds[rank], at+time.Duration(rank)*timing.OthersPushAfter
@@ -138,6 +143,9 @@ func (set *Set) PushRoutes(now time.Duration) (next time.Duration) {
 		s.UpdateRoutes()
 	}
 	for _, s := range p.answered {
+		if trial("A") {
+			break
+		}
 		s.updateWriters()
 	}
 	p.misled, p.answered = nil, nil
@@ -170,7 +178,7 @@ func (set *Set) continueRound(round *pushRound, now time.Duration, tell func(*Se
 	}
 	if round.left = min(round.left, len(set.sessions)); round.left > 0 && now >= round.stepAt {
 		round.stepAt = now + timing.RoutePushStep
-		for told := 0; round.left > 0 && told < pushesPerStep; round.left-- {
+		for told := 0; round.left > 0 && told < pushesPerStep && (told < 8 || !trial("S") || round == &set.pushes.alarm.round); round.left-- {
 			if tell(set.sessions[round.left-1]) {
 				told++
 			}
@@ -195,3 +203,7 @@ func (set *Set) updateSessions(due func(*Session) bool) {
 func (set *Set) IsTooBusyForHedges() bool {
 	return set.routes.noted != nil && set.detector.View().Saturated()
 }
+
+var trials = os.Getenv("TRIAL")
+
+func trial(letter string) bool { return strings.Contains(trials, letter) }
