@@ -187,7 +187,7 @@ func (b *inbox) offerLocked(c class, in input, size int) bool {
 		}
 		return false
 	}
-	if c == renewals || ((c == appends || c == forwardedWrites) && len(b.queues[c])%stampEvery == stampEvery-1) {
+	if c == renewals || c == forwardedWrites || (c == appends && len(b.queues[c])%stampEvery == stampEvery-1) {
 		in.queuedAt = now()
 	}
 	if c == subscriptions {

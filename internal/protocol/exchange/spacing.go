@@ -31,11 +31,18 @@ func (s *Spacing) Now() time.Duration { return s.stated }
 // TurnGap returns the least time between the node's turns. Each costs a packet to every partner.
 func (s *Spacing) TurnGap() time.Duration { return s.stated / turnsPerSpacing }
 
-// Tick lets a step of time pass, in which so many packets have come, and work has waited in queues for delay.
-func (s *Spacing) Tick(step, delay time.Duration, packets int) {
+// Delays are how long work has waited in queues.
+type Delays struct {
+	// All is the whole wait, and ForCPU the most of it that waits for turns can explain.
+	All, ForCPU time.Duration
+}
+
+// Tick lets a step of time pass, in which so many packets have come.
+func (s *Spacing) Tick(step time.Duration, delays Delays, packets int) {
 	s.packets.Fade(step, timing.PacketMemory)
 	s.packets.Add(packets)
-	excess := delay - timing.SpaceAtDelay - s.TurnGap()
+	excess := delays.All - timing.SpaceAtDelay - s.TurnGap()
+	inNetwork := min(excess, delays.All-delays.ForCPU-s.TurnGap(), timing.LongestExcess)
 	s.standingFor += min(step, timing.Tick) // One long turn is no standing queue.
 	s.lateFor += step
 	if excess <= 0 {
@@ -43,7 +50,7 @@ func (s *Spacing) Tick(step, delay time.Duration, packets int) {
 	}
 	step = min(step, timing.LongestTick)
 	if s.standingFor >= timing.SpaceAfter && s.hasManyPackets() {
-		s.exact += scale(min(excess, timing.LongestExcess), step, timing.SpacingRises)
+		s.exact += max(scale(inNetwork, step, timing.SpacingRises), scale(min(excess, timing.LongestSpacing), step, timing.SpacingRisesForCPU))
 	}
 	s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
 	s.exact = min(max(s.exact, 0), timing.LongestSpacing)

@@ -2,6 +2,9 @@ package session
 
 import (
 	"time"
+"os"
+"strings"
+"fmt"
 
 	"github.com/harborline/tideline/internal/protocol/exchange"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -15,8 +18,20 @@ const lagPerSpacingDelay = 2
 // TickSpacing measures the delay for the last step of time. A node that is stopping holds nothing back.
 func (set *Set) TickSpacing(step time.Duration, relayedPackets int, stopping bool) {
 	delay := max(set.detector.Queueing().Least, set.rationing.writeLag()/lagPerSpacingDelay)
-	set.spacing.Tick(step, delay, set.exchanges.TakePackets()+relayedPackets)
-	if stopping {
+	pk := set.exchanges.TakePackets()+relayedPackets
+	delays := exchange.Delays{All: delay, ForCPU: set.detector.XQ()/2}
+	if strings.Contains(xv, "old") { delays.ForCPU = 0 }
+	set.spacing.Tick(step, delays, pk)
+	if xlog != "" {
+		xbuf = fmt.Appendf(xbuf, "%d %.1f %.1f %.1f %.1f %.1f %.1f %d %v\n", set.host.Now().Milliseconds()-3600000, step.Seconds()*1e3, set.detector.Queueing().Least.Seconds()*1e3, set.detector.Queueing().Own.Seconds()*1e3, set.rationing.writeLag().Seconds()*1e3, set.detector.XQ().Seconds()*1e3, set.spacing.Now().Seconds()*1e3, pk, set.IsRationing())
+		if len(xbuf) > 2000 {
+			f, _ := os.OpenFile(fmt.Sprint(xlog, ".", set.host.ID()), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+			f.Write(xbuf)
+			f.Close()
+			xbuf = xbuf[:0]
+		}
+	}
+	if stopping || strings.Contains(xv, "off") {
 		set.spacing = exchange.Spacing{}
 	}
 	set.exchanges.SetSpacing(set.spacing.Now())
@@ -49,3 +64,6 @@ func (s *Session) joinExchanges() {
 		s.relaying.spaced = true
 	}
 }
+
+var xv, xlog = os.Getenv("XV"), os.Getenv("XLOG")
+var xbuf []byte

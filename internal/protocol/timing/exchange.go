@@ -11,6 +11,8 @@ const (
 	// In each SpacingRises, it grows by the delay beyond that, up to LongestExcess.
 	SpacingRises  = 60 * time.Millisecond
 	LongestExcess = 30 * time.Millisecond
+	// It takes SpacingRisesForCPU to grow by a wait for the CPU, which it shortens far less.
+	SpacingRisesForCPU = 500 * time.Millisecond
 	// With no queue it shrinks to about a third in SpacingFalls. It heads for -SpacingTail, and so reaches 0.
 	SpacingFalls = 1000 * time.Millisecond
 	SpacingTail  = 5 * time.Millisecond

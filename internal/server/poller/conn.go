@@ -249,13 +249,13 @@ func (c *Conn) writeOut(t *thread) error {
 	return c.awaitRoom(c.socket.full())
 }
 
-// count charges a read or a write to the thread's slice, and reports whether that is over. Only ordinary connections have one.
+// count charges a read or a write to the thread's slice, and reports whether that is over. It ends only a single client's turn.
 func (c *Conn) count(t *thread, bytes int) (late bool) {
 	if c.options.Class != Ordinary {
 		return false
 	}
 	t.slice.count(bytes)
-	return t.slice.over
+	return t.slice.over && !c.options.Shared
 }
 
 // awaitRoom says whether the set is to report room in the socket. It needs c.io.
@@ -270,7 +270,7 @@ func (c *Conn) awaitRoom(blocked bool) error {
 // readFrames reads the connection until it has nothing more, or has had its allowance.
 func (c *Conn) readFrames(t *thread) {
 	allowance := readBytes
-	if c.options.Class != Ordinary {
+	if c.options.Class != Ordinary || c.options.Shared {
 		allowance = peerReadBytes
 	}
 	for fresh, late := true, false; ; fresh = false {

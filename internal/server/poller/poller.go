@@ -66,6 +66,8 @@ const (
 type Options struct {
 	MaxFrame int
 	Class    Class
+	// Shared is set if it carries the traffic of many clients, and its sender bounds what is under way. It must be Ordinary then.
+	Shared bool
 	// Renewals is set if it may carry those: Payer's, or anybody's if that is 0. It must be Ordinary then.
 	Renewals bool
 	Payer    access.Tenant

@@ -2,6 +2,7 @@ package poller
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,8 @@ type set struct {
 	mu     sync.Mutex // guards the rest
 	conns  map[int]*Conn
 	closed bool
+	// shared has those with Options.Shared. It is replaced, and never modified.
+	shared []*Conn
 	// behindSince has the connections with renewals whose last read left something.
 	behindSince map[*Conn]time.Duration
 }
@@ -77,6 +80,9 @@ func (s *set) add(c *Conn) error {
 		return err
 	}
 	s.conns[c.socket.fd] = c
+	if c.options.Shared {
+		s.shared = append(slices.Clone(s.shared), c)
+	}
 	return nil
 }
 
@@ -86,6 +92,9 @@ func (s *set) remove(c *Conn) {
 	if !s.closed {
 		delete(s.conns, c.socket.fd)
 		s.ready.remove(c.socket.fd)
+	}
+	if c.options.Shared {
+		s.shared = slices.DeleteFunc(slices.Clone(s.shared), func(other *Conn) bool { return other == c })
 	}
 }
 
@@ -120,6 +129,11 @@ func (s *set) read(t *thread) (done bool) {
 		}
 		s.waiting = s.waiting[1:]
 	}
+	if len(s.waiting) > 0 {
+		for _, c := range s.sharedConns() {
+			c.readFrames(t)
+		}
+	}
 	if s.load != (load{}) {
 		s.poller.pace.add(s.load)
 		s.load = load{}
@@ -134,6 +148,14 @@ func (s *set) read(t *thread) (done bool) {
 		clear(s.listing) // Or it could keep closed connections, and their partial frames, in memory.
 	}
 	return done && !(s.leftOver && t.slice.over)
+}
+
+// sharedConns returns the connections that a round serves even if it has run out of time. A pass
+// then takes many rounds, and one turn in each would give hundreds of clients the share of one.
+func (s *set) sharedConns() []*Conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shared
 }
 
 func (s *set) list() {
@@ -208,6 +230,13 @@ func (s *set) write(t *thread) (done bool) {
 	left := copy(s.writable, s.writable[n:])
 	clear(s.writable[left:])
 	s.writable = s.writable[:left]
+	if left > 0 {
+		for _, c := range s.sharedConns() {
+			if c.listed {
+				c.write(t)
+			}
+		}
+	}
 
 	s.mailMu.Lock()
 	defer s.mailMu.Unlock()

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"net"
+"os"
+"strings"
 
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -24,6 +26,7 @@ var classOfLane = [peer.Lanes]poller.Class{peer.Control: poller.Control, peer.Re
 // adopt gives conn to the poller.
 func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
 	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Class: classOfLane[lane]}
+	options.Shared = options.Class == poller.Ordinary && !strings.Contains(os.Getenv("XV"), "r0")
 	options.Renewals = lane == peer.ForwardedRenewals
 	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })
 }

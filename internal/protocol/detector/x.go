@@ -1,0 +1,3 @@
+package detector
+import "time"
+func (d *Detector) XQ() time.Duration { return time.Hour-d.load.OnLinks(time.Hour) }
