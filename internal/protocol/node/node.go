@@ -156,7 +156,7 @@ func (n *Node) onMap() {
 		n.log = n.shards.OpenLog(shardlog.Config{
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
-			NoTakeovers: t.NoTakeovers,
+			NoTakeovers: true,
 		})
 		n.admin.SetLog(n.log)
 		n.archive.ScrubPeriod = n.config.scrubPeriod(n.host.Map.Settings.Retention)
