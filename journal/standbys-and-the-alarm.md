@@ -61,3 +61,7 @@ So the push brings the last held append about 10 ms forward, and the whole alarm
 
 Nothing was changed. A long fault of one node in five makes 51 takeovers, 153 replacements of the dead follower, 153 returns and 51 handovers: 408 changes, so four faults come to about the 1,324 that were counted.
 Choosing the stand-in at the takeover would save 51, and put their checkpoints into the rush. A return in one step would save 51 more, but needs a home that catches up outside the epoch. The rest is the price of having three copies again within a second.
+
+## Later routes
+
+With the alarm, a client needs no route to get its appends through, and merging routes is much of the rush. So a trial (1dddf6d4) pushed them 60 ms later, at an eighth of the pace. The host withheld 5 to 21 cores from 13 of its 16 runs at full load. Of the other three, the trial waited 88 ms with nothing stolen, and the usual code 104 and 110 with 0.7 and 1.0 cores stolen. That decides nothing, so it was not adopted.
