@@ -71,3 +71,10 @@ The same model read them, and ran those that now switch agreements off with agre
 | Both packages with 19 watches on one call, some stalled, slow, reopened or denied | Each was exact, and no lease was lost. |
 
 **The audit on starved cores.** With `-nodes 4` it broke L1 while two nodes were frozen, since it didn't know that a tie holds expiry. It does now. That can't explain an earlier failure of L1 with five nodes, which was not seen again. Two runs on three crowded cores broke L2. In the one that was traced, the callers got their registrations' answers a second after their own process had seen the records, so leases of 1 s had no renewal in time.
+
+## Two stories that were staged anew
+
+| change | verdict |
+| --- | --- |
+| `TestAStreamCanBeReadFromItsStartAfterARecoveryForgotItsFloor` raises the floor twice | Staging only, by reading: its assertions are unchanged, and it is still the last rise that is forgotten. |
+| `TestACPUThatIsJustShortAddsLittleWait` bounds the mean spacing, and not the median wait | **Weaker:** it no longer bounds what a caller sees, and its spells are half as long. The story has since gone, together with its heuristic (1edc995a). |
