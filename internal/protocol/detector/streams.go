@@ -102,7 +102,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 // could have raised no alarm, so it teaches no patience. A node that only slept would have been woken by the first
 // of them, so it takes two brisk streams to show that it was late.
 func (d *Detector) ownLateness(step time.Duration) time.Duration {
-	if step <= time.Millisecond {
+	if step <= timing.UsualTurnGap {
 		return 0
 	}
 	arrived := 0
@@ -114,7 +114,7 @@ func (d *Detector) ownLateness(step time.Duration) time.Duration {
 	if arrived < 2 {
 		return 0
 	}
-	return step - time.Millisecond
+	return step - timing.UsualTurnGap
 }
 
 // gapTimeout returns the gap in a node's stream after which it is suspected.

@@ -3,7 +3,6 @@ package shard
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
@@ -76,7 +75,7 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status.Evicted = uint64(s.Info().Archive.Evicted)
 	status.Shortened, status.PackedBytes = s.Info().Shortened, s.set.host.Disk.PackedBytes(s.ID)
 	if behind, known := s.History.Behind(); known {
-		status.BehindMs = new(uint64((behind + time.Millisecond - 1).Milliseconds()))
+		status.BehindMs = new(uint64(behind.Milliseconds()) + 1) // A bound is rounded up.
 	}
 	if s.IsWriter() {
 		status.Serving = s.Serving() && s.HasFollower()

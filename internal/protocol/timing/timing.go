@@ -54,6 +54,8 @@ const (
 	KeepaliveFor = 300 * time.Millisecond
 	// BriskKeepaliveGap is for a node whose records alone leave few gaps as long, so that it costs few keepalives.
 	BriskKeepaliveGap = 3 * time.Millisecond
+	// UsualTurnGap is how far apart the turns of a node are that gets such streams and is on time.
+	UsualTurnGap = time.Millisecond
 	// FullKeepaliveGap is for a node whose turns take nearly all of its time, where each further message lengthens its queues.
 	FullKeepaliveGap = Suspicion / 2
 	// GapMargin is how much longer than any recent gap one must be to raise an alarm.
