@@ -65,11 +65,12 @@ type Detector struct {
 	countedAt time.Duration
 	// stallsUntil is how long the last stall of any node makes more of them likely.
 	stallsUntil time.Duration
-	// delay is the length of this node's last late tick, until that is known to have been a stall. It began
-	// at delayedAt, and accusedAt is when a heartbeat last listed this node as unheard. Both are on the host's clock.
-	delay, delayedAt, accusedAt time.Duration
-	load                        health.Load
-	queueing                    Queueing
+	// delay is the length of this node's last late tick, until that is known to have been a stall. Late ticks ran
+	// from delayedAt to delayEnded, and accusedAt is when a heartbeat last listed this node as unheard. Those are on the host's clock.
+	delay, delayedAt, delayEnded, accusedAt time.Duration
+
+	load     health.Load
+	queueing Queueing
 	// queuedAtBeat is set if the last heartbeat may have told of a queue, so that the next must soon say how it has fared.
 	queuedAtBeat bool
 	// inTurns is what InTurns returned at the last tick.
@@ -250,9 +251,13 @@ func (d *Detector) noteSilence(s *state, silence time.Duration) {
 // streams, keepalives cover a turn that is only long, so a delay was a stall only if another node missed this one.
 func (d *Detector) noteOwnDelay(now, elapsed time.Duration) {
 	if elapsed > d.Suspicion {
-		d.delay, d.delayedAt = elapsed, now-elapsed
+		// The long turn with which a busy node wakes must not hide its stall, since the accusation is read only then.
+		if d.delay == 0 || now-elapsed > d.delayEnded {
+			d.delay, d.delayedAt = 0, now-elapsed
+		}
+		d.delay, d.delayEnded = max(d.delay, elapsed), now
 	}
-	missed := d.accusedAt >= d.delayedAt && d.accusedAt < d.delayedAt+d.delay+d.timeout
+	missed := d.accusedAt >= d.delayedAt && d.accusedAt < d.delayEnded+d.timeout
 	if d.delay != 0 && (missed || d.clock >= d.streamUntil) {
 		d.noteSilence(d.state(d.host.ID()), d.delay)
 		d.delay = 0

@@ -181,7 +181,8 @@ func (d *dispatcher) noteHandover(name string, to *member) {
 	}
 }
 
-// mayBegin applies rule 2 to a stream that nobody holds in this epoch.
+// mayBegin applies rule 2 to a stream that has no run. An owner that only says that it holds the stream must
+// wait too, since the former member alone may know which of the earlier events have been handled.
 func (d *dispatcher) mayBegin(s *stream, owner *member) bool {
 	if d.inherited == 0 || owner.incarnation <= d.settled || owner == s.borrower {
 		return true

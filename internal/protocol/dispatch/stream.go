@@ -123,7 +123,7 @@ func (s *stream) advance() {
 	case owner == nil || owner.seat == nil:
 	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.isStuck() || len(s.replays) > 0):
 	case len(s.replays) == 0 && len(s.cached) == 0 && s.unread >= s.End:
-	case !s.d.rosterAllows(s, owner) || s.holder == nil && !s.d.mayBegin(s, owner):
+	case !s.d.rosterAllows(s, owner) || s.run.id == 0 && !s.d.mayBegin(s, owner):
 	case !owner.seat.admits(s):
 		if s.holder == nil && owner.seat.crowded {
 			s.enqueue()

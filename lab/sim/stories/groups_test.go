@@ -343,6 +343,35 @@ func TestAJoinDuringAFailoverRepeatsNothing(t *testing.T) {
 	s.expect(times == jobStreams, "%d events were handled %d times", jobStreams, times)
 }
 
+// The writer has given the newcomer the next events, and dies before it has saved what the former member had handled.
+func TestANewcomerThatHoldsAStreamWaitsForTheFormerMembersRecap(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	s.everyHandler(takes(time.Second))
+	s.appendToAll("a")
+	s.Run(100 * time.Millisecond)
+	s.appendToAll("b")
+	var given bool
+	epoch := s.Epoch(0)
+	s.join().Handle = func(b *clientcore.Batch) (time.Duration, int) {
+		given = true
+		if s.Epoch(0) == epoch {
+			return 500 * time.Millisecond, 0 // So it has nothing to recap.
+		}
+		return time.Millisecond, len(b.Entries)
+	}
+	s.Run(700 * time.Millisecond)
+	unsaved := s.Drop(records)
+	s.until(func() bool { return given })
+	thaw := s.machines[0].Freeze()
+	s.Writer(0).Crash()
+	unsaved.Discard()
+	s.Run(1500 * time.Millisecond)
+	thaw()
+	s.AwaitConsumed(s.group)
+	_, times := s.handlers("a")
+	s.expect(times == jobStreams, "%d events were handled %d times", jobStreams, times)
+}
+
 // The dead member holds one of the newcomer's streams, so no writer can log that the newcomer has settled.
 func TestANewcomerKeepsWhatItTookFromADeadMemberThroughAFailover(t *testing.T) {
 	s := beginGroup(t, sim.Config{}, 0, 1)
