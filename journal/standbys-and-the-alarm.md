@@ -65,3 +65,26 @@ Choosing the stand-in at the takeover would save 51, and put their checkpoints i
 ## Later routes
 
 With the alarm, a client needs no route to get its appends through, and merging routes is much of the rush. So a trial (1dddf6d4) pushed them 60 ms later, at an eighth of the pace. The host withheld 5 to 21 cores from 13 of its 16 runs at full load. Of the other three, the trial waited 88 ms with nothing stolen, and the usual code 104 and 110 with 0.7 and 1.0 cores stolen. That decides nothing, so it was not adopted.
+
+## Everything together
+
+`silent.json` with `--no-stamps` on a 32-thread virtual machine, at e7058707 and with 0.4.0's nodes in turn, under the same clients. That commit has agreed takeovers, closer keepalives, standbys and the alarm. No run broke a promise. The table leaves out one run of 0.4.0, which lost a core to the host and waited 154 ms. The others lost under 0.3.
+
+| nodes | longest append wait, ms | its median | suspected; new epoch | calm p50; p99 | server cores |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 107, 117, 104, 77, 88 | 104 | 35; 66 | 12.4; 27 | 9.9 |
+| e7058707 | 100, 94, 77, 79, 80, 88 | 84 | 31; 47 | 10.4; 25 | 9.9 |
+
+**That is 0.8 of 0.4.0's wait, where the aim was 0.45, and the ranges overlap.** The new epochs come 19 ms sooner. The 37 ms that follow them are as long as before, so the rush is what is left. One new run also had a wait of 166 ms outside the fault, which was not traced.
+
+Two earlier series ran on hosts that withheld CPU. With 4 to 8 cores stolen, the new nodes waited 150 to 429 ms and 0.4.0's 280 to 596, in five runs each. In the other, 0.6 to 22 were stolen. Both builds then waited for seconds in their worst runs, and in their two best the new nodes waited 184 and 198 ms, and 0.4.0's 109 and 141, with less stolen from those.
+
+One more pair each played these, with no violation, lost lease or false alarm. They are the longest append waits of each fault, in ms.
+
+| workload | 0.4.0 | e7058707 |
+| --- | --- | --- |
+| `failover.json`, with 4.1 and 2.7 cores stolen: silent, frozen, killed, stopped | 244, 461, 262, 294 | **417,** 448, 282, 244 |
+| its changes of epoch in those faults | 1,213 | 1,482 |
+| `hiccups.json`, on a quiet host | 32, 33, 19 | 34, 32, 14 |
+
+So a gain for `failover.json` is not shown. `noisy.json` and the sweep were not run.

@@ -60,3 +60,18 @@ That commit has [a cheaper protocol thread](../dividing-the-turn.md), shared lin
 | new, relayed | 9 to 23 s, and growing |
 
 The protocol thread was no longer full: it had 29% of a node's 1.7 cores. **The whole machine was the limit,** at 80% busy, with 1.2 cores for the tunnel. Socket threads took 47% of the node, which sent 100,000 to 140,000 segments a second. Some nodes rationed appends, while the spacing that they logged was only 10 to 14 ms.
+
+That figure of the spacing was only its first crossing of 10 ms, since nothing later was logged.
+
+## The fourth try, at 5d2fd980
+
+The gentler spacing was [taken out again](../exchanges.md), and writers now leave a strained node. These ran in turn on a fourth set of machines, as calm runs of 40 s that were not checked. Every run built a backlog of seconds at its start. The figures are one client machine's p99 in each 2 s.
+
+| nodes and clients | at its worst | in the last 10 s |
+| --- | --- | --- |
+| new | 5.1 s | 0.3 to 1.2 s |
+| 0.4.0 | still growing | 9.4 to 10.4 s |
+| new | 3.9 s | 240 to 400 ms |
+| 0.4.0, with 1.5 cores of one node withheld | still growing | 11.5 to 15 s |
+
+**So the new nodes work off a backlog where 0.4.0 collapses, and the aim of 50 ms is still far off.** The machines were three quarters busy. The run of five minutes with a silent node was not made.
