@@ -27,56 +27,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type PendingStream_State int32
-
-const (
-	PendingStream_WAITING PendingStream_State = 0
-	PendingStream_RUNNING PendingStream_State = 1
-	// Its first event has failed, and is not being handled.
-	PendingStream_FAILING PendingStream_State = 2
-)
-
-// Enum value maps for PendingStream_State.
-var (
-	PendingStream_State_name = map[int32]string{
-		0: "WAITING",
-		1: "RUNNING",
-		2: "FAILING",
-	}
-	PendingStream_State_value = map[string]int32{
-		"WAITING": 0,
-		"RUNNING": 1,
-		"FAILING": 2,
-	}
-)
-
-func (x PendingStream_State) Enum() *PendingStream_State {
-	p := new(PendingStream_State)
-	*p = x
-	return p
-}
-
-func (x PendingStream_State) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (PendingStream_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_groups_proto_enumTypes[0].Descriptor()
-}
-
-func (PendingStream_State) Type() protoreflect.EnumType {
-	return &file_api_groups_proto_enumTypes[0]
-}
-
-func (x PendingStream_State) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use PendingStream_State.Descriptor instead.
-func (PendingStream_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{5, 0}
-}
-
 type Run_Kind int32
 
 const (
@@ -133,11 +83,11 @@ func (x Run_Kind) String() string {
 }
 
 func (Run_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_groups_proto_enumTypes[1].Descriptor()
+	return file_api_groups_proto_enumTypes[0].Descriptor()
 }
 
 func (Run_Kind) Type() protoreflect.EnumType {
-	return &file_api_groups_proto_enumTypes[1]
+	return &file_api_groups_proto_enumTypes[0]
 }
 
 func (x Run_Kind) Number() protoreflect.EnumNumber {
@@ -146,7 +96,7 @@ func (x Run_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Kind.Descriptor instead.
 func (Run_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_groups_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type RunAck_Kind int32
@@ -227,11 +177,11 @@ func (x RunAck_Kind) String() string {
 }
 
 func (RunAck_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_groups_proto_enumTypes[2].Descriptor()
+	return file_api_groups_proto_enumTypes[1].Descriptor()
 }
 
 func (RunAck_Kind) Type() protoreflect.EnumType {
-	return &file_api_groups_proto_enumTypes[2]
+	return &file_api_groups_proto_enumTypes[1]
 }
 
 func (x RunAck_Kind) Number() protoreflect.EnumNumber {
@@ -240,7 +190,7 @@ func (x RunAck_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RunAck_Kind.Descriptor instead.
 func (RunAck_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_groups_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // The arguments of the commands "group.create", "group.reset", "group.update" (which changes only park_after)
@@ -595,102 +545,6 @@ func (x *PendingStreams) GetStreams() []*PendingStream {
 	return nil
 }
 
-type PendingStream struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	State  PendingStream_State    `protobuf:"varint,2,opt,name=state,proto3,enum=tideline.v1.PendingStream_State" json:"state,omitempty"`
-	// The one that has it, or is to get it. It is empty if the group has none.
-	Member string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
-	// The first event is no older than this, in Unix milliseconds.
-	OldestMs int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
-	// The first event's failures, and one more while it runs.
-	Attempts uint32 `protobuf:"varint,5,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	// Of the first event. A new writer doesn't know it until the next failure.
-	LastError     string `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
-	Events        uint64 `protobuf:"varint,7,opt,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingStream) Reset() {
-	*x = PendingStream{}
-	mi := &file_api_groups_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingStream) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingStream) ProtoMessage() {}
-
-func (x *PendingStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingStream.ProtoReflect.Descriptor instead.
-func (*PendingStream) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *PendingStream) GetStream() string {
-	if x != nil {
-		return x.Stream
-	}
-	return ""
-}
-
-func (x *PendingStream) GetState() PendingStream_State {
-	if x != nil {
-		return x.State
-	}
-	return PendingStream_WAITING
-}
-
-func (x *PendingStream) GetMember() string {
-	if x != nil {
-		return x.Member
-	}
-	return ""
-}
-
-func (x *PendingStream) GetOldestMs() int64 {
-	if x != nil {
-		return x.OldestMs
-	}
-	return 0
-}
-
-func (x *PendingStream) GetAttempts() uint32 {
-	if x != nil {
-		return x.Attempts
-	}
-	return 0
-}
-
-func (x *PendingStream) GetLastError() string {
-	if x != nil {
-		return x.LastError
-	}
-	return ""
-}
-
-func (x *PendingStream) GetEvents() uint64 {
-	if x != nil {
-		return x.Events
-	}
-	return 0
-}
-
 // A Run is a spell in which one member holds one stream. It ends when the member has acknowledged
 // all that it was sent, releases the stream, or fails an event.
 type Run struct {
@@ -725,7 +579,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_groups_proto_msgTypes[6]
+	mi := &file_api_groups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +591,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[6]
+	mi := &file_api_groups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +604,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{6}
+	return file_api_groups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Run) GetKind() Run_Kind {
@@ -865,7 +719,7 @@ type RunAck struct {
 
 func (x *RunAck) Reset() {
 	*x = RunAck{}
-	mi := &file_api_groups_proto_msgTypes[7]
+	mi := &file_api_groups_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +731,7 @@ func (x *RunAck) String() string {
 func (*RunAck) ProtoMessage() {}
 
 func (x *RunAck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[7]
+	mi := &file_api_groups_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +744,7 @@ func (x *RunAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunAck.ProtoReflect.Descriptor instead.
 func (*RunAck) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{7}
+	return file_api_groups_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunAck) GetKind() RunAck_Kind {
@@ -981,7 +835,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_api_groups_proto_msgTypes[8]
+	mi := &file_api_groups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +847,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[8]
+	mi := &file_api_groups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +860,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{8}
+	return file_api_groups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetId() uint64 {
@@ -1092,20 +946,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\fParkedEvents\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"F\n" +
 	"\x0ePendingStreams\x124\n" +
-	"\astreams\x18\x01 \x03(\v2\x1a.tideline.v1.PendingStreamR\astreams\"\x97\x02\n" +
-	"\rPendingStream\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\x126\n" +
-	"\x05state\x18\x02 \x01(\x0e2 .tideline.v1.PendingStream.StateR\x05state\x12\x16\n" +
-	"\x06member\x18\x03 \x01(\tR\x06member\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\x12\x1a\n" +
-	"\battempts\x18\x05 \x01(\rR\battempts\x12\x1d\n" +
-	"\n" +
-	"last_error\x18\x06 \x01(\tR\tlastError\x12\x16\n" +
-	"\x06events\x18\a \x01(\x04R\x06events\".\n" +
-	"\x05State\x12\v\n" +
-	"\aWAITING\x10\x00\x12\v\n" +
-	"\aRUNNING\x10\x01\x12\v\n" +
-	"\aFAILING\x10\x02\"\xdf\x03\n" +
+	"\astreams\x18\x01 \x03(\v2\x1a.tideline.v1.PendingStreamR\astreams\"\xdf\x03\n" +
 	"\x03Run\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tideline.v1.Run.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1187,37 +1028,35 @@ func file_api_groups_proto_rawDescGZIP() []byte {
 	return file_api_groups_proto_rawDescData
 }
 
-var file_api_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_groups_proto_goTypes = []any{
-	(PendingStream_State)(0), // 0: tideline.v1.PendingStream.State
-	(Run_Kind)(0),            // 1: tideline.v1.Run.Kind
-	(RunAck_Kind)(0),         // 2: tideline.v1.RunAck.Kind
-	(*GroupDefinition)(nil),  // 3: tideline.v1.GroupDefinition
-	(*GroupDefinitions)(nil), // 4: tideline.v1.GroupDefinitions
-	(*GroupRef)(nil),         // 5: tideline.v1.GroupRef
-	(*ParkedEvents)(nil),     // 6: tideline.v1.ParkedEvents
-	(*PendingStreams)(nil),   // 7: tideline.v1.PendingStreams
-	(*PendingStream)(nil),    // 8: tideline.v1.PendingStream
-	(*Run)(nil),              // 9: tideline.v1.Run
-	(*RunAck)(nil),           // 10: tideline.v1.RunAck
-	(*Receipt)(nil),          // 11: tideline.v1.Receipt
-	(*ParkedEvent)(nil),      // 12: tideline.v1.ParkedEvent
+	(Run_Kind)(0),            // 0: tideline.v1.Run.Kind
+	(RunAck_Kind)(0),         // 1: tideline.v1.RunAck.Kind
+	(*GroupDefinition)(nil),  // 2: tideline.v1.GroupDefinition
+	(*GroupDefinitions)(nil), // 3: tideline.v1.GroupDefinitions
+	(*GroupRef)(nil),         // 4: tideline.v1.GroupRef
+	(*ParkedEvents)(nil),     // 5: tideline.v1.ParkedEvents
+	(*PendingStreams)(nil),   // 6: tideline.v1.PendingStreams
+	(*Run)(nil),              // 7: tideline.v1.Run
+	(*RunAck)(nil),           // 8: tideline.v1.RunAck
+	(*Receipt)(nil),          // 9: tideline.v1.Receipt
+	(*ParkedEvent)(nil),      // 10: tideline.v1.ParkedEvent
+	(*PendingStream)(nil),    // 11: tideline.v1.PendingStream
 }
 var file_api_groups_proto_depIdxs = []int32{
-	3,  // 0: tideline.v1.GroupDefinitions.groups:type_name -> tideline.v1.GroupDefinition
-	12, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
-	8,  // 2: tideline.v1.PendingStreams.streams:type_name -> tideline.v1.PendingStream
-	0,  // 3: tideline.v1.PendingStream.state:type_name -> tideline.v1.PendingStream.State
-	1,  // 4: tideline.v1.Run.kind:type_name -> tideline.v1.Run.Kind
-	10, // 5: tideline.v1.Run.committed:type_name -> tideline.v1.RunAck
-	2,  // 6: tideline.v1.RunAck.kind:type_name -> tideline.v1.RunAck.Kind
-	1,  // 7: tideline.v1.Receipt.kind:type_name -> tideline.v1.Run.Kind
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: tideline.v1.GroupDefinitions.groups:type_name -> tideline.v1.GroupDefinition
+	10, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
+	11, // 2: tideline.v1.PendingStreams.streams:type_name -> tideline.v1.PendingStream
+	0,  // 3: tideline.v1.Run.kind:type_name -> tideline.v1.Run.Kind
+	8,  // 4: tideline.v1.Run.committed:type_name -> tideline.v1.RunAck
+	1,  // 5: tideline.v1.RunAck.kind:type_name -> tideline.v1.RunAck.Kind
+	0,  // 6: tideline.v1.Receipt.kind:type_name -> tideline.v1.Run.Kind
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_groups_proto_init() }
@@ -1232,8 +1071,8 @@ func file_api_groups_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_groups_proto_rawDesc), len(file_api_groups_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   9,
+			NumEnums:      2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -304,6 +304,56 @@ func (Event_Type) EnumDescriptor() ([]byte, []int) {
 	return file_api_tideline_proto_rawDescGZIP(), []int{31, 0}
 }
 
+type PendingStream_State int32
+
+const (
+	PendingStream_WAITING PendingStream_State = 0
+	PendingStream_RUNNING PendingStream_State = 1
+	// Its first event has failed, and is not being handled.
+	PendingStream_FAILING PendingStream_State = 2
+)
+
+// Enum value maps for PendingStream_State.
+var (
+	PendingStream_State_name = map[int32]string{
+		0: "WAITING",
+		1: "RUNNING",
+		2: "FAILING",
+	}
+	PendingStream_State_value = map[string]int32{
+		"WAITING": 0,
+		"RUNNING": 1,
+		"FAILING": 2,
+	}
+)
+
+func (x PendingStream_State) Enum() *PendingStream_State {
+	p := new(PendingStream_State)
+	*p = x
+	return p
+}
+
+func (x PendingStream_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PendingStream_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_tideline_proto_enumTypes[2].Descriptor()
+}
+
+func (PendingStream_State) Type() protoreflect.EnumType {
+	return &file_api_tideline_proto_enumTypes[2]
+}
+
+func (x PendingStream_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PendingStream_State.Descriptor instead.
+func (PendingStream_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{70, 0}
+}
+
 type AppendRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -6340,6 +6390,190 @@ func (x *GroupLag) GetFullShards() uint32 {
 	return 0
 }
 
+type ListPendingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPendingRequest) Reset() {
+	*x = ListPendingRequest{}
+	mi := &file_api_tideline_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPendingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPendingRequest) ProtoMessage() {}
+
+func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
+func (*ListPendingRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ListPendingRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+type ListPendingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Streams       []*PendingStream       `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPendingResponse) Reset() {
+	*x = ListPendingResponse{}
+	mi := &file_api_tideline_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPendingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPendingResponse) ProtoMessage() {}
+
+func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
+func (*ListPendingResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *ListPendingResponse) GetStreams() []*PendingStream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+type PendingStream struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	State  PendingStream_State    `protobuf:"varint,2,opt,name=state,proto3,enum=tideline.v1.PendingStream_State" json:"state,omitempty"`
+	// The one that has it, or is to get it. It is empty if the group has none.
+	Member string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
+	// The first event is no older than this, in Unix milliseconds.
+	OldestMs int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	// The first event's failures, and one more while it runs.
+	Attempts uint32 `protobuf:"varint,5,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	// Of the first event. A new writer doesn't know it until the next failure.
+	LastError     string `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	Events        uint64 `protobuf:"varint,7,opt,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingStream) Reset() {
+	*x = PendingStream{}
+	mi := &file_api_tideline_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingStream) ProtoMessage() {}
+
+func (x *PendingStream) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingStream.ProtoReflect.Descriptor instead.
+func (*PendingStream) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *PendingStream) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *PendingStream) GetState() PendingStream_State {
+	if x != nil {
+		return x.State
+	}
+	return PendingStream_WAITING
+}
+
+func (x *PendingStream) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *PendingStream) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *PendingStream) GetAttempts() uint32 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *PendingStream) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+func (x *PendingStream) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
 type ParkedEvent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -6355,7 +6589,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6367,7 +6601,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6380,7 +6614,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -6434,7 +6668,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6446,7 +6680,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6459,7 +6693,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -6506,7 +6740,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6518,7 +6752,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6531,7 +6765,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -6559,7 +6793,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6571,7 +6805,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6584,7 +6818,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{71}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -6634,7 +6868,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6646,7 +6880,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6659,7 +6893,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{72}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -6692,7 +6926,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6704,7 +6938,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +6951,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{73}
+	return file_api_tideline_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -6740,7 +6974,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6752,7 +6986,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6765,7 +6999,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -6805,7 +7039,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6817,7 +7051,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6830,7 +7064,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{75}
+	return file_api_tideline_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -6924,7 +7158,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6936,7 +7170,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6949,7 +7183,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{76}
+	return file_api_tideline_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -6996,7 +7230,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7008,7 +7242,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7021,7 +7255,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{77}
+	return file_api_tideline_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -7042,7 +7276,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7054,7 +7288,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7067,7 +7301,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{78}
+	return file_api_tideline_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -7100,7 +7334,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7112,7 +7346,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7125,7 +7359,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{79}
+	return file_api_tideline_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Value) GetKey() string {
@@ -7172,7 +7406,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7184,7 +7418,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7197,7 +7431,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{80}
+	return file_api_tideline_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -7236,7 +7470,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7482,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7495,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{81}
+	return file_api_tideline_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -7384,7 +7618,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7396,7 +7630,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7409,7 +7643,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{82}
+	return file_api_tideline_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -7517,7 +7751,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7529,7 +7763,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7542,7 +7776,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{83}
+	return file_api_tideline_proto_rawDescGZIP(), []int{86}
 }
 
 type NamespacesRequest struct {
@@ -7555,7 +7789,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7567,7 +7801,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7580,7 +7814,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{84}
+	return file_api_tideline_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -7602,7 +7836,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7614,7 +7848,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[85]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7627,7 +7861,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{85}
+	return file_api_tideline_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -7674,7 +7908,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7686,7 +7920,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[86]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7699,7 +7933,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{86}
+	return file_api_tideline_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -7803,7 +8037,7 @@ type WatchManyRequest_Change struct {
 
 func (x *WatchManyRequest_Change) Reset() {
 	*x = WatchManyRequest_Change{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7815,7 +8049,7 @@ func (x *WatchManyRequest_Change) String() string {
 func (*WatchManyRequest_Change) ProtoMessage() {}
 
 func (x *WatchManyRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7874,7 +8108,7 @@ type WatchManyResponse_Part struct {
 
 func (x *WatchManyResponse_Part) Reset() {
 	*x = WatchManyResponse_Part{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7886,7 +8120,7 @@ func (x *WatchManyResponse_Part) String() string {
 func (*WatchManyResponse_Part) ProtoMessage() {}
 
 func (x *WatchManyResponse_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7951,7 +8185,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7963,7 +8197,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[96]
+	mi := &file_api_tideline_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8027,7 +8261,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8039,7 +8273,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[97]
+	mi := &file_api_tideline_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8119,7 +8353,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8131,7 +8365,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[98]
+	mi := &file_api_tideline_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8194,7 +8428,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8206,7 +8440,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[99]
+	mi := &file_api_tideline_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8281,7 +8515,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[100]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8293,7 +8527,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[100]
+	mi := &file_api_tideline_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8414,7 +8648,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[101]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8426,7 +8660,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[101]
+	mi := &file_api_tideline_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8494,7 +8728,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[102]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8506,7 +8740,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[102]
+	mi := &file_api_tideline_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8596,7 +8830,7 @@ type ConsumeRequest_Resume struct {
 
 func (x *ConsumeRequest_Resume) Reset() {
 	*x = ConsumeRequest_Resume{}
-	mi := &file_api_tideline_proto_msgTypes[103]
+	mi := &file_api_tideline_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8608,7 +8842,7 @@ func (x *ConsumeRequest_Resume) String() string {
 func (*ConsumeRequest_Resume) ProtoMessage() {}
 
 func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[103]
+	mi := &file_api_tideline_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8663,7 +8897,7 @@ type ConsumeRequest_Acknowledged struct {
 
 func (x *ConsumeRequest_Acknowledged) Reset() {
 	*x = ConsumeRequest_Acknowledged{}
-	mi := &file_api_tideline_proto_msgTypes[104]
+	mi := &file_api_tideline_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8675,7 +8909,7 @@ func (x *ConsumeRequest_Acknowledged) String() string {
 func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
 
 func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[104]
+	mi := &file_api_tideline_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8721,7 +8955,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[105]
+	mi := &file_api_tideline_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8733,7 +8967,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[105]
+	mi := &file_api_tideline_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8794,7 +9028,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[106]
+	mi := &file_api_tideline_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8806,7 +9040,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[106]
+	mi := &file_api_tideline_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8819,7 +9053,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{74, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -9475,7 +9709,24 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04gaps\x18\a \x01(\x04R\x04gaps\x12!\n" +
 	"\ffull_windows\x18\b \x01(\rR\vfullWindows\x12\x1f\n" +
 	"\vfull_shards\x18\t \x01(\rR\n" +
-	"fullShards\"\x85\x01\n" +
+	"fullShards\"*\n" +
+	"\x12ListPendingRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"K\n" +
+	"\x13ListPendingResponse\x124\n" +
+	"\astreams\x18\x01 \x03(\v2\x1a.tideline.v1.PendingStreamR\astreams\"\x97\x02\n" +
+	"\rPendingStream\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x126\n" +
+	"\x05state\x18\x02 \x01(\x0e2 .tideline.v1.PendingStream.StateR\x05state\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\tR\x06member\x12\x1b\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\x12\x1a\n" +
+	"\battempts\x18\x05 \x01(\rR\battempts\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\x06 \x01(\tR\tlastError\x12\x16\n" +
+	"\x06events\x18\a \x01(\x04R\x06events\".\n" +
+	"\x05State\x12\v\n" +
+	"\aWAITING\x10\x00\x12\v\n" +
+	"\aRUNNING\x10\x01\x12\v\n" +
+	"\aFAILING\x10\x02\"\x85\x01\n" +
 	"\vParkedEvent\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -9607,7 +9858,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\xfe\x1b\n" +
+	"\x04TRIM\x10\x022\xd0\x1c\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -9648,7 +9899,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06Backup\x12\x1a.tideline.v1.BackupRequest\x1a\x17.tideline.v1.BackupPart0\x01\x12<\n" +
 	"\aConsume\x12\x1b.tideline.v1.ConsumeRequest\x1a\x12.tideline.v1.Batch0\x01\x12P\n" +
 	"\vAcknowledge\x12\x1f.tideline.v1.AcknowledgeRequest\x1a .tideline.v1.AcknowledgeResponse\x12A\n" +
-	"\x06Groups\x12\x1a.tideline.v1.GroupsRequest\x1a\x1b.tideline.v1.GroupsResponse\x12<\n" +
+	"\x06Groups\x12\x1a.tideline.v1.GroupsRequest\x1a\x1b.tideline.v1.GroupsResponse\x12P\n" +
+	"\vListPending\x12\x1f.tideline.v1.ListPendingRequest\x1a .tideline.v1.ListPendingResponse\x12<\n" +
 	"\vCreateGroup\x12\x12.tideline.v1.Group\x1a\x19.tideline.v1.GroupChanged\x12<\n" +
 	"\vUpdateGroup\x12\x12.tideline.v1.Group\x1a\x19.tideline.v1.GroupChanged\x12;\n" +
 	"\n" +
@@ -9683,302 +9935,310 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 	return file_api_tideline_proto_rawDescData
 }
 
-var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
+var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
-	(*AppendRequest)(nil),               // 2: tideline.v1.AppendRequest
-	(*FencingToken)(nil),                // 3: tideline.v1.FencingToken
-	(*Conflict)(nil),                    // 4: tideline.v1.Conflict
-	(*FenceRequest)(nil),                // 5: tideline.v1.FenceRequest
-	(*ListFencesRequest)(nil),           // 6: tideline.v1.ListFencesRequest
-	(*ListFencesResponse)(nil),          // 7: tideline.v1.ListFencesResponse
-	(*MarkRequest)(nil),                 // 8: tideline.v1.MarkRequest
-	(*MarkResponse)(nil),                // 9: tideline.v1.MarkResponse
-	(*WriteResponse)(nil),               // 10: tideline.v1.WriteResponse
-	(*AppendManyRequest)(nil),           // 11: tideline.v1.AppendManyRequest
-	(*Outcomes)(nil),                    // 12: tideline.v1.Outcomes
-	(*Outcome)(nil),                     // 13: tideline.v1.Outcome
-	(*ReadRequest)(nil),                 // 14: tideline.v1.ReadRequest
-	(*ReadLastRequest)(nil),             // 15: tideline.v1.ReadLastRequest
-	(*ReadResponse)(nil),                // 16: tideline.v1.ReadResponse
-	(*ListStreamsRequest)(nil),          // 17: tideline.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),         // 18: tideline.v1.ListStreamsResponse
-	(*StreamInfo)(nil),                  // 19: tideline.v1.StreamInfo
-	(*TrimStreamRequest)(nil),           // 20: tideline.v1.TrimStreamRequest
-	(*DeleteStreamRequest)(nil),         // 21: tideline.v1.DeleteStreamRequest
-	(*WatchManyRequest)(nil),            // 22: tideline.v1.WatchManyRequest
-	(*WatchManyResponse)(nil),           // 23: tideline.v1.WatchManyResponse
-	(*StandbyRequest)(nil),              // 24: tideline.v1.StandbyRequest
-	(*StandbyResponse)(nil),             // 25: tideline.v1.StandbyResponse
-	(*SetTimerRequest)(nil),             // 26: tideline.v1.SetTimerRequest
-	(*CancelTimerRequest)(nil),          // 27: tideline.v1.CancelTimerRequest
-	(*ListTimersRequest)(nil),           // 28: tideline.v1.ListTimersRequest
-	(*ListTimersResponse)(nil),          // 29: tideline.v1.ListTimersResponse
-	(*Timer)(nil),                       // 30: tideline.v1.Timer
-	(*WatchRequest)(nil),                // 31: tideline.v1.WatchRequest
-	(*Subset)(nil),                      // 32: tideline.v1.Subset
-	(*Event)(nil),                       // 33: tideline.v1.Event
-	(*Registration)(nil),                // 34: tideline.v1.Registration
-	(*RegisterRequest)(nil),             // 35: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),            // 36: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),        // 37: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),        // 38: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),                // 39: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),               // 40: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),            // 41: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),               // 42: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),             // 43: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),            // 44: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),           // 45: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),           // 46: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),          // 47: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),               // 48: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),              // 49: tideline.v1.StatusResponse
-	(*ZoneSummary)(nil),                 // 50: tideline.v1.ZoneSummary
-	(*Problem)(nil),                     // 51: tideline.v1.Problem
-	(*HotStream)(nil),                   // 52: tideline.v1.HotStream
-	(*GroupSummary)(nil),                // 53: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),                // 54: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),                // 55: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                 // 56: tideline.v1.NodeSummary
-	(*TimerCounts)(nil),                 // 57: tideline.v1.TimerCounts
-	(*BackupRequest)(nil),               // 58: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                  // 59: tideline.v1.BackupPart
-	(*Group)(nil),                       // 60: tideline.v1.Group
-	(*GroupChanged)(nil),                // 61: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),              // 62: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                       // 63: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),          // 64: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),         // 65: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),               // 66: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),              // 67: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                 // 68: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                    // 69: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                 // 70: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),               // 71: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),              // 72: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                 // 73: tideline.v1.LockRequest
-	(*LockResponse)(nil),                // 74: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),              // 75: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                   // 76: tideline.v1.LockQueue
-	(*PutRequest)(nil),                  // 77: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),               // 78: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                  // 79: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),           // 80: tideline.v1.ListValuesRequest
-	(*Value)(nil),                       // 81: tideline.v1.Value
-	(*Values)(nil),                      // 82: tideline.v1.Values
-	(*Namespace)(nil),                   // 83: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),         // 84: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),            // 85: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),           // 86: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),          // 87: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),               // 88: tideline.v1.ArchiveStatus
-	nil,                                 // 89: tideline.v1.AppendRequest.HeadersEntry
-	(*WatchManyRequest_Change)(nil),     // 90: tideline.v1.WatchManyRequest.Change
-	(*WatchManyResponse_Part)(nil),      // 91: tideline.v1.WatchManyResponse.Part
-	nil,                                 // 92: tideline.v1.SetTimerRequest.HeadersEntry
-	nil,                                 // 93: tideline.v1.Timer.HeadersEntry
-	nil,                                 // 94: tideline.v1.Event.HeadersEntry
-	nil,                                 // 95: tideline.v1.Registration.MetaEntry
-	nil,                                 // 96: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                 // 97: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),           // 98: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),      // 99: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),            // 100: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),            // 101: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),             // 102: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),            // 103: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),              // 104: tideline.v1.BackupPart.End
-	(*ConsumeRequest_Resume)(nil),       // 105: tideline.v1.ConsumeRequest.Resume
-	(*ConsumeRequest_Acknowledged)(nil), // 106: tideline.v1.ConsumeRequest.Acknowledged
-	(*AcknowledgeRequest_Failure)(nil),  // 107: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),            // 108: tideline.v1.LockQueue.Holder
+	(PendingStream_State)(0),            // 2: tideline.v1.PendingStream.State
+	(*AppendRequest)(nil),               // 3: tideline.v1.AppendRequest
+	(*FencingToken)(nil),                // 4: tideline.v1.FencingToken
+	(*Conflict)(nil),                    // 5: tideline.v1.Conflict
+	(*FenceRequest)(nil),                // 6: tideline.v1.FenceRequest
+	(*ListFencesRequest)(nil),           // 7: tideline.v1.ListFencesRequest
+	(*ListFencesResponse)(nil),          // 8: tideline.v1.ListFencesResponse
+	(*MarkRequest)(nil),                 // 9: tideline.v1.MarkRequest
+	(*MarkResponse)(nil),                // 10: tideline.v1.MarkResponse
+	(*WriteResponse)(nil),               // 11: tideline.v1.WriteResponse
+	(*AppendManyRequest)(nil),           // 12: tideline.v1.AppendManyRequest
+	(*Outcomes)(nil),                    // 13: tideline.v1.Outcomes
+	(*Outcome)(nil),                     // 14: tideline.v1.Outcome
+	(*ReadRequest)(nil),                 // 15: tideline.v1.ReadRequest
+	(*ReadLastRequest)(nil),             // 16: tideline.v1.ReadLastRequest
+	(*ReadResponse)(nil),                // 17: tideline.v1.ReadResponse
+	(*ListStreamsRequest)(nil),          // 18: tideline.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),         // 19: tideline.v1.ListStreamsResponse
+	(*StreamInfo)(nil),                  // 20: tideline.v1.StreamInfo
+	(*TrimStreamRequest)(nil),           // 21: tideline.v1.TrimStreamRequest
+	(*DeleteStreamRequest)(nil),         // 22: tideline.v1.DeleteStreamRequest
+	(*WatchManyRequest)(nil),            // 23: tideline.v1.WatchManyRequest
+	(*WatchManyResponse)(nil),           // 24: tideline.v1.WatchManyResponse
+	(*StandbyRequest)(nil),              // 25: tideline.v1.StandbyRequest
+	(*StandbyResponse)(nil),             // 26: tideline.v1.StandbyResponse
+	(*SetTimerRequest)(nil),             // 27: tideline.v1.SetTimerRequest
+	(*CancelTimerRequest)(nil),          // 28: tideline.v1.CancelTimerRequest
+	(*ListTimersRequest)(nil),           // 29: tideline.v1.ListTimersRequest
+	(*ListTimersResponse)(nil),          // 30: tideline.v1.ListTimersResponse
+	(*Timer)(nil),                       // 31: tideline.v1.Timer
+	(*WatchRequest)(nil),                // 32: tideline.v1.WatchRequest
+	(*Subset)(nil),                      // 33: tideline.v1.Subset
+	(*Event)(nil),                       // 34: tideline.v1.Event
+	(*Registration)(nil),                // 35: tideline.v1.Registration
+	(*RegisterRequest)(nil),             // 36: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),            // 37: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),        // 38: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),        // 39: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),                // 40: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),               // 41: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),            // 42: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),               // 43: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),             // 44: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 45: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),           // 46: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),           // 47: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),          // 48: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),               // 49: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),              // 50: tideline.v1.StatusResponse
+	(*ZoneSummary)(nil),                 // 51: tideline.v1.ZoneSummary
+	(*Problem)(nil),                     // 52: tideline.v1.Problem
+	(*HotStream)(nil),                   // 53: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 54: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 55: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 56: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 57: tideline.v1.NodeSummary
+	(*TimerCounts)(nil),                 // 58: tideline.v1.TimerCounts
+	(*BackupRequest)(nil),               // 59: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 60: tideline.v1.BackupPart
+	(*Group)(nil),                       // 61: tideline.v1.Group
+	(*GroupChanged)(nil),                // 62: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 63: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 64: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 65: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 66: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 67: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 68: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 69: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 70: tideline.v1.GroupLag
+	(*ListPendingRequest)(nil),          // 71: tideline.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),         // 72: tideline.v1.ListPendingResponse
+	(*PendingStream)(nil),               // 73: tideline.v1.PendingStream
+	(*ParkedEvent)(nil),                 // 74: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 75: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 76: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 77: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 78: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 79: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 80: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 81: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 82: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 83: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 84: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 85: tideline.v1.Value
+	(*Values)(nil),                      // 86: tideline.v1.Values
+	(*Namespace)(nil),                   // 87: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 88: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 89: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 90: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 91: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 92: tideline.v1.ArchiveStatus
+	nil,                                 // 93: tideline.v1.AppendRequest.HeadersEntry
+	(*WatchManyRequest_Change)(nil),     // 94: tideline.v1.WatchManyRequest.Change
+	(*WatchManyResponse_Part)(nil),      // 95: tideline.v1.WatchManyResponse.Part
+	nil,                                 // 96: tideline.v1.SetTimerRequest.HeadersEntry
+	nil,                                 // 97: tideline.v1.Timer.HeadersEntry
+	nil,                                 // 98: tideline.v1.Event.HeadersEntry
+	nil,                                 // 99: tideline.v1.Registration.MetaEntry
+	nil,                                 // 100: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 101: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 102: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 103: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 104: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 105: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 106: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 107: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 108: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 109: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 110: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 111: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 112: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
-	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	89,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	34,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
-	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
-	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
-	2,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
-	13,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
-	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	33,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
-	90,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
-	91,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
-	92,  // 12: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
-	3,   // 13: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 14: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
-	30,  // 15: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
-	93,  // 16: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
-	32,  // 17: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	4,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
+	93,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	35,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	4,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
+	6,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
+	3,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
+	14,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
+	11,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
+	34,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	20,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
+	94,  // 10: tideline.v1.WatchManyRequest.changes:type_name -> tideline.v1.WatchManyRequest.Change
+	95,  // 11: tideline.v1.WatchManyResponse.parts:type_name -> tideline.v1.WatchManyResponse.Part
+	96,  // 12: tideline.v1.SetTimerRequest.headers:type_name -> tideline.v1.SetTimerRequest.HeadersEntry
+	4,   // 13: tideline.v1.SetTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	4,   // 14: tideline.v1.CancelTimerRequest.fence:type_name -> tideline.v1.FencingToken
+	31,  // 15: tideline.v1.ListTimersResponse.timers:type_name -> tideline.v1.Timer
+	97,  // 16: tideline.v1.Timer.headers:type_name -> tideline.v1.Timer.HeadersEntry
+	33,  // 17: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
 	1,   // 18: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	34,  // 19: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	34,  // 20: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	94,  // 21: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	81,  // 22: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	95,  // 23: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	34,  // 24: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	10,  // 25: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	39,  // 26: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	34,  // 27: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	96,  // 28: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	32,  // 29: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	34,  // 30: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	3,   // 31: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	56,  // 32: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	51,  // 33: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	52,  // 34: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	83,  // 35: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	53,  // 36: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	54,  // 37: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	50,  // 38: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
-	69,  // 39: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	55,  // 40: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	97,  // 41: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	88,  // 42: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	57,  // 43: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
-	98,  // 44: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	99,  // 45: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	102, // 46: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	104, // 47: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,   // 48: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	100, // 49: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	100, // 50: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
-	105, // 51: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
-	33,  // 52: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	107, // 53: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	68,  // 54: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	69,  // 55: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	70,  // 56: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	108, // 57: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 58: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 59: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	81,  // 60: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 61: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 62: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	83,  // 63: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	31,  // 64: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
-	33,  // 65: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
-	83,  // 66: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	101, // 67: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	33,  // 68: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	103, // 69: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	103, // 70: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	103, // 71: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	103, // 72: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	83,  // 73: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	106, // 74: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	2,   // 75: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 76: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 77: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 78: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 79: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 80: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 81: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	31,  // 82: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	22,  // 83: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
-	24,  // 84: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
-	35,  // 85: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	39,  // 86: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	41,  // 87: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	41,  // 88: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	42,  // 89: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	39,  // 90: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	37,  // 91: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	38,  // 92: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	43,  // 93: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	43,  // 94: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	45,  // 95: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	46,  // 96: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 97: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 98: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 99: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 100: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	84,  // 101: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	86,  // 102: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	48,  // 103: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	58,  // 104: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	62,  // 105: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	64,  // 106: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	66,  // 107: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	60,  // 108: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	60,  // 109: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	60,  // 110: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	60,  // 111: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	71,  // 112: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	71,  // 113: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	71,  // 114: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	73,  // 115: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	73,  // 116: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	75,  // 117: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	75,  // 118: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	77,  // 119: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	78,  // 120: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	79,  // 121: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	80,  // 122: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	26,  // 123: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
-	27,  // 124: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
-	28,  // 125: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
-	10,  // 126: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 127: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 128: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 129: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 130: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 131: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 132: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	33,  // 133: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	23,  // 134: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
-	25,  // 135: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
-	36,  // 136: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	40,  // 137: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 138: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 139: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 140: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 141: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 142: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 143: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	44,  // 144: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	44,  // 145: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 146: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	47,  // 147: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 148: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 149: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 150: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 151: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	85,  // 152: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	87,  // 153: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	49,  // 154: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	59,  // 155: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	63,  // 156: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	65,  // 157: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	67,  // 158: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	61,  // 159: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 160: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 161: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 162: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	72,  // 163: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	72,  // 164: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	72,  // 165: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	74,  // 166: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 167: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	76,  // 168: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	76,  // 169: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 170: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 171: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	81,  // 172: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	82,  // 173: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	10,  // 174: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
-	10,  // 175: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
-	29,  // 176: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
-	126, // [126:177] is the sub-list for method output_type
-	75,  // [75:126] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	35,  // 19: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	35,  // 20: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	98,  // 21: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	85,  // 22: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	99,  // 23: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	35,  // 24: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	11,  // 25: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	40,  // 26: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	35,  // 27: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	100, // 28: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	33,  // 29: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	35,  // 30: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	4,   // 31: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	57,  // 32: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	52,  // 33: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	53,  // 34: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	87,  // 35: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	54,  // 36: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	55,  // 37: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	51,  // 38: tideline.v1.StatusResponse.zones:type_name -> tideline.v1.ZoneSummary
+	70,  // 39: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	56,  // 40: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	101, // 41: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	92,  // 42: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	58,  // 43: tideline.v1.NodeSummary.timers:type_name -> tideline.v1.TimerCounts
+	102, // 44: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	103, // 45: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	106, // 46: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	108, // 47: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	6,   // 48: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	104, // 49: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	104, // 50: tideline.v1.BackupPart.timer:type_name -> tideline.v1.BackupPart.State
+	109, // 51: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	34,  // 52: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	111, // 53: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	69,  // 54: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	70,  // 55: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	73,  // 56: tideline.v1.ListPendingResponse.streams:type_name -> tideline.v1.PendingStream
+	2,   // 57: tideline.v1.PendingStream.state:type_name -> tideline.v1.PendingStream.State
+	74,  // 58: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	112, // 59: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	4,   // 60: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	4,   // 61: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	85,  // 62: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 63: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 64: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	87,  // 65: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	32,  // 66: tideline.v1.WatchManyRequest.Change.start:type_name -> tideline.v1.WatchRequest
+	34,  // 67: tideline.v1.WatchManyResponse.Part.events:type_name -> tideline.v1.Event
+	87,  // 68: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	105, // 69: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	34,  // 70: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	107, // 71: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	107, // 72: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	107, // 73: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	107, // 74: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	87,  // 75: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	110, // 76: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	3,   // 77: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	12,  // 78: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	15,  // 79: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	16,  // 80: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	18,  // 81: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	21,  // 82: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	22,  // 83: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	32,  // 84: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	23,  // 85: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
+	25,  // 86: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
+	36,  // 87: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	40,  // 88: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	42,  // 89: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	42,  // 90: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	43,  // 91: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	40,  // 92: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	38,  // 93: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	39,  // 94: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	44,  // 95: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	44,  // 96: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	46,  // 97: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	47,  // 98: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	6,   // 99: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	6,   // 100: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	7,   // 101: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	9,   // 102: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	88,  // 103: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	90,  // 104: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	49,  // 105: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	59,  // 106: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	63,  // 107: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	65,  // 108: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	67,  // 109: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	71,  // 110: tideline.v1.Tideline.ListPending:input_type -> tideline.v1.ListPendingRequest
+	61,  // 111: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	61,  // 112: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	61,  // 113: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	61,  // 114: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	75,  // 115: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	75,  // 116: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	75,  // 117: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	77,  // 118: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	77,  // 119: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	79,  // 120: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	79,  // 121: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	81,  // 122: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	82,  // 123: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	83,  // 124: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	84,  // 125: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	27,  // 126: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	28,  // 127: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	29,  // 128: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	11,  // 129: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	13,  // 130: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	17,  // 131: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	17,  // 132: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19,  // 133: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	11,  // 134: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	11,  // 135: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	34,  // 136: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	24,  // 137: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
+	26,  // 138: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
+	37,  // 139: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	41,  // 140: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	13,  // 141: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	13,  // 142: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	11,  // 143: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	11,  // 144: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	11,  // 145: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	11,  // 146: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	45,  // 147: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	45,  // 148: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	11,  // 149: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	48,  // 150: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	11,  // 151: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	11,  // 152: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	8,   // 153: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	10,  // 154: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	89,  // 155: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	91,  // 156: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	50,  // 157: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	60,  // 158: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	64,  // 159: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	66,  // 160: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	68,  // 161: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	72,  // 162: tideline.v1.Tideline.ListPending:output_type -> tideline.v1.ListPendingResponse
+	62,  // 163: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 164: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 165: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 166: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	76,  // 167: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	76,  // 168: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	76,  // 169: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	78,  // 170: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	11,  // 171: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	80,  // 172: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	80,  // 173: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	11,  // 174: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	11,  // 175: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	85,  // 176: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	86,  // 177: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	11,  // 178: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	11,  // 179: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	30,  // 180: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	129, // [129:181] is the sub-list for method output_type
+	77,  // [77:129] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -10040,25 +10300,25 @@ func file_api_tideline_proto_init() {
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[75].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[72].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[78].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[76].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[79].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[85].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[97].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[100].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   107,
+			NumEnums:      3,
+			NumMessages:   110,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -186,6 +186,7 @@ const (
 	Tideline_Consume_FullMethodName        = "/tideline.v1.Tideline/Consume"
 	Tideline_Acknowledge_FullMethodName    = "/tideline.v1.Tideline/Acknowledge"
 	Tideline_Groups_FullMethodName         = "/tideline.v1.Tideline/Groups"
+	Tideline_ListPending_FullMethodName    = "/tideline.v1.Tideline/ListPending"
 	Tideline_CreateGroup_FullMethodName    = "/tideline.v1.Tideline/CreateGroup"
 	Tideline_UpdateGroup_FullMethodName    = "/tideline.v1.Tideline/UpdateGroup"
 	Tideline_ResetGroup_FullMethodName     = "/tideline.v1.Tideline/ResetGroup"
@@ -293,6 +294,8 @@ type TidelineClient interface {
 	Acknowledge(ctx context.Context, in *AcknowledgeRequest, opts ...grpc.CallOption) (*AcknowledgeResponse, error)
 	// Groups lists groups, with their members and lag.
 	Groups(ctx context.Context, in *GroupsRequest, opts ...grpc.CallOption) (*GroupsResponse, error)
+	// ListPending lists a group's streams with unacknowledged events: the 1,000 oldest, in that order. It needs cluster version 4.
+	ListPending(ctx context.Context, in *ListPendingRequest, opts ...grpc.CallOption) (*ListPendingResponse, error)
 	// CreateGroup does nothing if the group exists. It is FAILED_PRECONDITION if that has other streams or another park_after.
 	// Like ResetGroup, it returns once the start is fixed: a group from "now" gets every append that is made afterwards.
 	CreateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
@@ -720,6 +723,16 @@ func (c *tidelineClient) Groups(ctx context.Context, in *GroupsRequest, opts ...
 	return out, nil
 }
 
+func (c *tidelineClient) ListPending(ctx context.Context, in *ListPendingRequest, opts ...grpc.CallOption) (*ListPendingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPendingResponse)
+	err := c.cc.Invoke(ctx, Tideline_ListPending_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tidelineClient) CreateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GroupChanged)
@@ -996,6 +1009,8 @@ type TidelineServer interface {
 	Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error)
 	// Groups lists groups, with their members and lag.
 	Groups(context.Context, *GroupsRequest) (*GroupsResponse, error)
+	// ListPending lists a group's streams with unacknowledged events: the 1,000 oldest, in that order. It needs cluster version 4.
+	ListPending(context.Context, *ListPendingRequest) (*ListPendingResponse, error)
 	// CreateGroup does nothing if the group exists. It is FAILED_PRECONDITION if that has other streams or another park_after.
 	// Like ResetGroup, it returns once the start is fixed: a group from "now" gets every append that is made afterwards.
 	CreateGroup(context.Context, *Group) (*GroupChanged, error)
@@ -1143,6 +1158,9 @@ func (UnimplementedTidelineServer) Acknowledge(context.Context, *AcknowledgeRequ
 }
 func (UnimplementedTidelineServer) Groups(context.Context, *GroupsRequest) (*GroupsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Groups not implemented")
+}
+func (UnimplementedTidelineServer) ListPending(context.Context, *ListPendingRequest) (*ListPendingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPending not implemented")
 }
 func (UnimplementedTidelineServer) CreateGroup(context.Context, *Group) (*GroupChanged, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateGroup not implemented")
@@ -1741,6 +1759,24 @@ func _Tideline_Groups_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tideline_ListPending_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPendingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).ListPending(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_ListPending_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).ListPending(ctx, req.(*ListPendingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tideline_CreateGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Group)
 	if err := dec(in); err != nil {
@@ -2164,6 +2200,10 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Groups",
 			Handler:    _Tideline_Groups_Handler,
+		},
+		{
+			MethodName: "ListPending",
+			Handler:    _Tideline_ListPending_Handler,
 		},
 		{
 			MethodName: "CreateGroup",

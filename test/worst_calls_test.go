@@ -67,6 +67,7 @@ func worstRequests() map[string]proto.Message {
 		"Consume":        &api.ConsumeRequest{Group: "app/busy", Streams: new("app/large/"), TtlMs: 60_000},
 		"Acknowledge":    &api.AcknowledgeRequest{Member: "app/busy#none", Ids: make([]uint64, 30<<10)},
 		"Groups":         &api.GroupsRequest{Source: &api.GroupsRequest_Prefix{Prefix: "app/"}},
+		"ListPending":    &api.ListPendingRequest{Group: "app/idle"},
 		"CreateGroup":    &api.Group{Group: "app/idle", Streams: new("app/small/"), From: "now"},
 		"UpdateGroup":    &api.Group{Group: "app/idle", ParkAfter: 1, Force: true},
 		"ResetGroup":     &api.Group{Group: "app/idle", From: "now", Force: true},

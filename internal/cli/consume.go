@@ -207,7 +207,7 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 		if e.Type == client.Resync {
 			_ = out.resync(e.Shard, e.Offset, e.Cursor(), time.Time{})
 		} else {
-			_ = out.record(e, e.Cursor(), c.verbose)
+			_ = out.record(e, e.Cursor(), placedIf(c.verbose))
 		}
 	}
 	if lines.Len() == 0 {

@@ -154,9 +154,36 @@ func describe(in client.Instance) string {
 	return printable(text)
 }
 
-// record prints an event or a registry change. As text, an event is its bare
-// payload, so that it can be piped, unless verbose asks where it is from.
-func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) error {
+// A detail is how much a line of text says of an event, before its payload.
+type detail int
+
+const (
+	// bare can be piped.
+	bare detail = iota
+	// placed has its position and stream. Programs read this from `consume -v` and `watch -v`, so it never gains a field.
+	placed
+	// full also has its time and headers.
+	full
+)
+
+func placedIf(verbose bool) detail {
+	if verbose {
+		return placed
+	}
+	return bare
+}
+
+// formatHeaders quotes the values, and has its brackets even if there are none, so that neither a value nor a payload can pass for a header.
+func formatHeaders(headers map[string]string) string {
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(headers)) {
+		pairs = append(pairs, printable(name)+"="+strconv.Quote(headers[name]))
+	}
+	return "[" + strings.Join(pairs, " ") + "]"
+}
+
+// record prints an event or a registry change.
+func (o *output) record(e client.Event, cursor client.Cursor, shown detail) error {
 	type header struct {
 		Type string `json:"type"`
 		position
@@ -165,7 +192,7 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 	}
 	head := header{e.Type.String(), position{e.Shard, e.Epoch, e.Offset}, cursor, e.Unsure}
 	where := ""
-	if verbose {
+	if shown >= placed {
 		where = fmt.Sprintf("%d/%d/%d ", e.Shard, e.Epoch, e.Offset)
 	}
 	if e.Unsure {
@@ -206,8 +233,11 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 	} else {
 		line.Binary = e.Data
 	}
-	if verbose {
+	if shown >= placed {
 		where += e.Name + " "
+	}
+	if shown == full && !o.json {
+		where += *cmp.Or(line.Time, new("-")) + " " + formatHeaders(e.Headers) + " "
 	}
 	return o.result(line, "%s%s", where, e.Data)
 }

@@ -20,6 +20,7 @@ type readCommand struct {
 	maxStaleness time.Duration
 	verbose      bool
 	unsure       bool
+	shown        detail
 }
 
 func newReadCommand() *cobra.Command {
@@ -58,7 +59,7 @@ knows whether they were acknowledged. They count as gone, unless you give
 	cmd.MarkFlagsMutuallyExclusive("since", "after")
 	// For what this gains and when to use it, see client.ReadOptions.MaxStaleness.
 	cmd.Flags().DurationVar(&r.maxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
-	cmd.Flags().BoolVarP(&r.verbose, "verbose", "v", false, "print each event's shard/epoch/offset and stream")
+	cmd.Flags().BoolVarP(&r.verbose, "verbose", "v", false, "print each event's shard/epoch/offset, stream, time and [headers] before it")
 	// For what this gains and when to use it, see client.ReadOptions.IncludeUnsure.
 	cmd.Flags().BoolVar(&r.unsure, "include-unsure", false, "also print the events before a loss that may never have been acknowledged")
 	for _, other := range []string{"after", "shard", "limit", "include-unsure", "since", "until"} {
@@ -73,7 +74,9 @@ func (r *readCommand) run(ctx context.Context, in invocation) error {
 	if wholeShard == (len(in.args) == 1) {
 		return usagef("give either a STREAM or --shard")
 	}
-	r.verbose = r.verbose || wholeShard
+	if r.shown = placedIf(wholeShard); r.verbose {
+		r.shown = full
+	}
 
 	if in.Flags().Changed("last") && r.last == 0 {
 		return usagef("--last must be at least 1")
@@ -175,7 +178,7 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 
 func (r *readCommand) printEvents(out *output, events []client.Event) error {
 	for _, e := range events {
-		if err := out.record(e, e.Cursor(), r.verbose); err != nil {
+		if err := out.record(e, e.Cursor(), r.shown); err != nil {
 			return err
 		}
 	}

@@ -197,7 +197,7 @@ func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *
 
 func (r *registerCommand) print(out *output, change client.EventType, ack client.Ack) error {
 	e := client.Event{Type: change, Shard: ack.Shard, Epoch: ack.Epoch, Offset: ack.Offset, Instance: &r.instance}
-	return out.record(e, ack.Cursor(), false)
+	return out.record(e, ack.Cursor(), bare)
 }
 
 // setDeadline tells COMMAND's supervisor how long the lease is sure to last. Without

@@ -310,7 +310,7 @@ func (w *watchCommand) print(out *output, e client.Event, before, after client.C
 	case client.ValuePut, client.ValueDeleted:
 		return out.value(e.Type, e.Values[0], e.Shard, after)
 	default:
-		return out.record(e, after, w.verbose)
+		return out.record(e, after, placedIf(w.verbose))
 	}
 }
 

@@ -63,6 +63,7 @@ var All = []*Call{
 	streaming("Consume", "POST /v1/consume", service.Consume, uses((*api.ConsumeRequest).GetGroup)),
 	unary("Acknowledge", "POST /v1/acknowledge", service.Acknowledge, writes((*api.AcknowledgeRequest).GetMember)), // That begins with its group's name.
 	unary("Groups", "GET /v1/groups", service.Groups, reads(func(r *api.GroupsRequest) string { return r.GetGroup() + r.GetPrefix() })).large(),
+	unary("ListPending", "GET /v1/pending", service.ListPending, reads((*api.ListPendingRequest).GetGroup)).large(),
 	unary("CreateGroup", "POST /v1/create-group", service.CreateGroup, uses((*api.Group).GetGroup)).large(),
 	unary("UpdateGroup", "POST /v1/update-group", service.UpdateGroup, uses((*api.Group).GetGroup)),
 	unary("ResetGroup", "POST /v1/reset-group", service.ResetGroup, uses((*api.Group).GetGroup)).large(),

@@ -44,6 +44,14 @@ func (g *Gateway) Groups(ctx context.Context, r *api.GroupsRequest) (*api.Groups
 	})
 }
 
+// ListPending implements api.TidelineServer.
+func (g *Gateway) ListPending(ctx context.Context, r *api.ListPendingRequest) (*api.ListPendingResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ListPendingResponse, error) {
+		streams, err := c.Pending(ctx, r.Group)
+		return &api.ListPendingResponse{Streams: streams}, forbidden(err)
+	})
+}
+
 func (g *Gateway) changeGroup(ctx context.Context, r replacement, from string, change func(context.Context, *client.Client, client.Start) error) (*api.GroupChanged, error) {
 	return callFor(ctx, g, r.origin(), func(ctx context.Context, c *client.Client) (*api.GroupChanged, error) {
 		start, err := client.ParseStart(cmp.Or(from, "oldest"))

@@ -1,6 +1,6 @@
 // The page knows the cluster only through the public HTTP API.
 
-const retryMs = 1000;
+const retryMs = 1000, timeoutMs = 10_000;
 
 export class ApiError extends Error {
   constructor({code, message}) {
@@ -8,6 +8,8 @@ export class ApiError extends Error {
     this.code = code;
   }
 }
+
+export const isDenial = error => ["UNAUTHENTICATED", "PERMISSION_DENIED"].includes(error.code);
 
 export function signIn(token) {
   sessionStorage.setItem("token", token);
@@ -21,11 +23,25 @@ async function request(path, query, signal) {
   return response;
 }
 
-export async function get(path, query, signal = AbortSignal.timeout(10_000)) {
-  return (await request(path, query, signal)).json();
+export async function get(path, query, ...signals) {
+  return (await request(path, query, AbortSignal.any([AbortSignal.timeout(timeoutMs), ...signals]))).json();
 }
 
 export const sleep = ms => new Promise(resolve => setTimeout(resolve, ms));
+
+const lasts = error => error.code === "INVALID_ARGUMENT" || isDenial(error);
+
+// persist is get, repeated after any failure that may pass. Otherwise it returns nothing.
+export async function persist(path, query, signal, onError) {
+  for (; !signal.aborted; await sleep(retryMs)) {
+    try {
+      return await get(path, query, signal);
+    } catch (error) {
+      if (!signal.aborted) onError(error);
+      if (lasts(error)) return;
+    }
+  }
+}
 
 // watch calls onEvent until signal is aborted, and resumes from the last cursor
 // after any failure. EventSource would do that too, but it can't send a token.
@@ -41,7 +57,7 @@ export async function watch(query, signal, onEvent, onError) {
     } catch (error) {
       if (signal.aborted) return;
       onError(error);
-      if (["INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED"].includes(error.code)) return;
+      if (lasts(error)) return;
     }
     await sleep(retryMs);
   }

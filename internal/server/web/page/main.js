@@ -1,9 +1,11 @@
 // Polls the cluster's status, and hands each answer to the parts of the page.
 
-import {get, signIn, sleep} from "./api.js";
+import {set, whenSet} from "./address.js";
+import {get, isDenial, signIn, sleep} from "./api.js";
+import {followGroup} from "./group.js";
 import {showNodes} from "./nodes.js";
 import {showPlots} from "./plots.js";
-import {followServices} from "./services.js";
+import {followLock, followRegistry, followService} from "./services.js";
 import {showShards} from "./shards.js";
 import {followStream} from "./tail.js";
 import {showTenants} from "./tenants.js";
@@ -31,46 +33,49 @@ function showSummary({cluster, shards, shards_serving, shards_moving, shards_sho
 }
 
 async function poll() {
-  let status;
+  let status, denied = false;
   try {
     status = await get("status", {shards: true});
   } catch (error) {
-    const denied = ["UNAUTHENTICATED", "PERMISSION_DENIED"].includes(error.code);
-    $("#sign-in").hidden = !denied;
+    denied = isDenial(error);
     setVerdict(denied ? "not signed in" : "no answer", "bad", [{text: error.message}]);
   }
-  document.body.classList.toggle("stale", !status);
+  $("#sign-in").hidden = !denied;
+  document.body.classList.toggle("denied", denied);
+  document.body.classList.toggle("stale", !status && !denied);
   if (status) for (const show of [showSummary, showNodes, showPlots, showShards, showTenants]) show(status);
 }
 
-// bind keeps a form's one field in the URL, so that a view can be shared, and
-// starts follow again whenever it is submitted.
-function bind(form, follow) {
+// bindForm has a form's one field set the parameter of its name.
+function bindForm(form, follow) {
   const input = form.elements[0];
-  let controller;
-  const start = () => {
-    controller?.abort();
-    controller = new AbortController();
-    follow(input.value, controller.signal);
-  };
   form.onsubmit = event => {
     event.preventDefault();
-    const url = new URL(location);
-    url.searchParams.set(input.name, input.value);
-    history.replaceState(null, "", url);
-    start();
+    set(input.name, input.value);
   };
-  input.value = new URLSearchParams(location.search).get(input.name) ?? "";
-  if (input.checkValidity()) start();
+  whenSet(input.name, (value, signal) => {
+    input.value = value;
+    follow(value, signal);
+  });
 }
+
+// panel returns a follower that shows the section of a kind while one is open.
+const panel = (kind, follow) => (name, signal) => {
+  $(`#${kind}-view`).hidden = !name;
+  $(`#${kind}-view b`).textContent = name;
+  if (name) follow(name, signal);
+};
 
 $("#sign-in").onsubmit = event => {
   event.preventDefault();
   signIn(event.target.elements.token.value);
   location.reload();
 };
-bind($("#services-form"), followServices);
-bind($("#tail-form"), followStream);
+bindForm($("#services-form"), followRegistry);
+bindForm($("#group-form"), panel("group", followGroup));
+bindForm($("#tail-form"), followStream);
+whenSet("service", panel("service", followService));
+whenSet("lock", panel("lock", followLock));
 for (;; await sleep(pollMs)) {
   if (!document.hidden) await poll();
 }

@@ -1,7 +1,7 @@
 // One stream's newest events, and then each as it is committed.
 
-import {get, watch} from "./api.js";
-import {$, el} from "./view.js";
+import {isDenial, persist, watch} from "./api.js";
+import {$, cell, el, fill, pairs} from "./view.js";
 
 const maxRows = 50, maxShownBytes = 300, redrawMs = 100;
 
@@ -14,33 +14,38 @@ function preview(base64) {
   }
 }
 
-function row({type, shard, epoch, offset, data}) {
-  if (type === "RESYNC") return el("tr", "", el("td", ""), el("td", "rest warn", `resync: records before ${offset} are gone`));
-  const position = el("td", "mono quiet", `${shard}/${epoch}/${offset}`);
-  position.title = "shard / epoch / offset";
-  return el("tr", "", position, el("td", "rest mono", preview(data)));
+function row({type, shard, epoch, offset, time, headers, data}) {
+  const when = cell("mono quiet", time ? time.replace("T", " ") : "–");
+  when.title = `shard ${shard}, epoch ${epoch}, offset ${offset}`;
+  if (type === "RESYNC") return [when, cell("rest warn", `resync: records before ${offset} are gone`)];
+  if (type === "STREAM_DELETED") return [when, cell("rest warn", "the stream was deleted")];
+  return [when, el("td", "wraps", el("div", "mono", preview(data)), ...pairs(headers))];
 }
 
 export async function followStream(stream, signal) {
   const note = text => ($("#tail-note").textContent = text);
   let events = [], timer;
-  const add = event => {
-    events = [event, ...events.slice(0, maxRows - 1)];
+  const show = newest => {
+    events = newest;
     timer ??= setTimeout(() => {
       timer = undefined;
-      if (!signal.aborted) $("#tail").replaceChildren(...events.map(row));
+      if (!signal.aborted) fill($("#tail"), events, row);
     }, redrawMs);
   };
+  const add = event => show(event.type === "STREAM_DELETED" ? [event] : [event, ...events.slice(0, maxRows - 1)]);
 
   $("#tail").replaceChildren();
-  try {
-    const page = await get("read-last", {stream, count: 10}, signal);
-    page.events.forEach(add);
-    await watch({stream, after: page.cursor}, signal, event => {
-      note("live, newest first");
-      if (event.type !== "PROGRESS") add(event);
-    }, error => note(error.message));
-  } catch (error) {
-    if (!signal.aborted) note(error.message);
-  }
+  note(stream ? "loading" : "name a stream to follow it");
+  if (!stream) return;
+  const fail = error => {
+    note(error.message);
+    if (isDenial(error)) show([]);
+  };
+  const page = await persist("read-last", {stream, count: 10}, signal, fail);
+  if (!page) return;
+  page.events.forEach(add);
+  await watch({stream, after: page.cursor}, signal, event => {
+    note("live, newest first");
+    if (event.type !== "PROGRESS") add(event);
+  }, fail);
 }

@@ -1,27 +1,31 @@
 // The busiest streams, each namespace's use and each group's lag, with a plot in each row.
 
-import {$, brief, bytes, count, duration, el, keptMs, surface, theme, timeAxis} from "./view.js";
+import {link} from "./address.js";
+import {$, age, brief, bytes, cell, count, duration, el, figure, fill, keptMs, surface, theme, timeAxis} from "./view.js";
 
 const maxRows = 50;
+
+const byValue = (a, b) => b.value - a.value;
+const byName = (a, b) => a.name.localeCompare(b.name);
 
 // A table keeps the recent values of the rows that it shows.
 class Table {
   points = new Map();
 
-  constructor(id, tone, whenEmpty) {
-    Object.assign(this, {id, tone, whenEmpty});
+  // opens is the kind of thing that a click on a name opens, if any.
+  constructor(id, opens, tone, whenEmpty) {
+    Object.assign(this, {id, opens, tone, whenEmpty});
   }
 
-  // show takes rows of a name, the value to plot and sort by, whether that is unknown, and the other cells.
-  show(time, all) {
-    const rows = all.toSorted((a, b) => b.value - a.value).slice(0, maxRows);
+  // show takes rows of a name, the value to plot, whether that is unknown, and the other cells. It shows those with the highest values.
+  show(time, all, order = byValue) {
+    const rows = all.toSorted(byValue).slice(0, maxRows).sort(order);
     this.points = new Map(rows.map(({name, value, unknown}) =>
       [name, [...this.points.get(name) ?? [], {time, value, unknown}].filter(p => !p.unknown && p.time > time - keptMs)]));
-    const canvases = rows.map(() => el("canvas", "spark"));
-    $(this.id).replaceChildren(...rows.map(({name, cells}, i) =>
-      el("tr", "", Object.assign(el("td", "name", name), {title: name}), ...cells, el("td", "rest", canvases[i]))));
-    if (!rows.length) $(this.id).append(el("tr", "", Object.assign(el("td", "quiet", this.whenEmpty), {colSpan: 9})));
-    rows.forEach(({name}, i) => this.plot(canvases[i], this.points.get(name)));
+    const body = $(this.id);
+    fill(body, rows, ({name, cells}) =>
+      [cell("name", this.opens ? link(this.opens, name) : name), ...cells, el("td", "rest", el("canvas", "spark"))], this.whenEmpty);
+    rows.forEach(({name}, i) => this.plot(body.rows[i].querySelector("canvas"), this.points.get(name)));
   }
 
   plot(canvas, points) {
@@ -35,10 +39,9 @@ class Table {
   }
 }
 
-const streamTable = new Table("#hot", "accent", "no appends in the last seconds");
-const namespaceTable = new Table("#namespaces", "accent", "");
-const groupTable = new Table("#groups", "warn", "no groups");
-const figure = (text, tone = "") => el("td", `n ${tone}`, text);
+const streamTable = new Table("#hot", "stream", "accent", "no appends in the last seconds");
+const namespaceTable = new Table("#namespaces", "", "accent", "");
+const groupTable = new Table("#groups", "group", "warn", "no groups");
 let before;
 
 function quota({used_bytes, quota_bytes, when_full}) {
@@ -61,10 +64,11 @@ function namespaceRow(n, time, answering) {
 }
 
 function groupRow({group, members, lag}) {
-  const oldest = Number(lag.oldest_ms) ? duration(Math.max(Date.now() - lag.oldest_ms, 0)) : "–";
+  const known = n => figure(n === undefined ? "–" : count(n));
   const trouble = n => figure(count(n), Number(n) ? "warn" : "");
   return {name: group, value: Number(lag.events), cells: [
-    figure(count(members)), figure(count(lag.events) + (Number(lag.full_windows) ? "+" : "")), figure(oldest), trouble(lag.failing_streams), trouble(lag.parked),
+    figure(count(members)), figure(count(lag.events) + (Number(lag.full_windows) ? "+" : "")), figure(age(lag.oldest_ms)),
+    known(lag.waiting_streams), known(lag.running_streams), trouble(lag.failing_streams), trouble(lag.parked),
   ]};
 }
 
@@ -76,6 +80,6 @@ export function showTenants({nodes, hot_streams, namespaces, groups}) {
   const time = performance.now(), answering = nodes.filter(node => node.up).map(node => node.address).join();
   streamTable.show(time, hot_streams.map(streamRow));
   namespaceTable.show(time, namespaces.map(n => namespaceRow(n, time, answering)));
-  groupTable.show(time, groups.map(groupRow));
+  groupTable.show(time, groups.map(groupRow), byName); // By lag, healthy groups would swap places under the pointer.
   before = {time, answering, namespaces};
 }

@@ -10,6 +10,35 @@ export function el(tag, className, ...children) {
   return element;
 }
 
+// cell makes a table's cell for text that may be cut short. Its tooltip has all of it.
+export function cell(className, content) {
+  const td = el("td", className, content);
+  td.title = td.textContent;
+  return td;
+}
+
+export const figure = (text, tone = "") => el("td", `n ${tone}`, text);
+
+// pairs shows headers or metadata.
+export const pairs = map => Object.keys(map).sort().flatMap(key => [el("span", "pair mono", el("span", "quiet", `${key}=`), map[key]), " "]);
+
+const maxRows = 200;
+
+// fill gives a table's body a row for each item. Cells that are the same stay in place, or a
+// redraw would lose a click that is under way, the focus, and any selected text.
+export function fill(body, items, cellsOf, whenEmpty) {
+  const remark = text => [Object.assign(el("td", "wraps quiet", text), {colSpan: 9})];
+  const rows = items.slice(0, maxRows).map(cellsOf);
+  if (items.length > maxRows) rows.push(remark(`and ${count(items.length - maxRows)} more`));
+  if (!items.length && whenEmpty) rows.push(remark(whenEmpty));
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((cells, i) => {
+    const row = body.rows[i] ?? body.insertRow();
+    if (row.cells.length !== cells.length) row.replaceChildren(...cells);
+    else cells.forEach((td, j) => td.isEqualNode(row.cells[j]) || row.cells[j].replaceWith(td));
+  });
+}
+
 export const theme = name => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 const palette = ["#3d9fc4", "#d9a04a", "#8f7fd8", "#4fb58a", "#d479a6", "#9fb24e", "#5f7fdc", "#b98a68"];
@@ -42,6 +71,9 @@ export function duration(ms) {
   const [unit, length] = [["d", 86_400_000], ["h", 3_600_000], ["min", 60_000]].find(([, length]) => ms >= 2 * length) ?? ["s", 1000];
   return `${+(ms / length).toFixed(1)} ${unit}`;
 }
+
+// age takes a time in Unix milliseconds, or 0 for none.
+export const age = unixMs => (Number(unixMs) ? duration(Math.max(Date.now() - unixMs, 0)) : "–");
 
 // surface clears a canvas, and returns it ready to draw on in CSS pixels.
 export function surface(canvas) {
