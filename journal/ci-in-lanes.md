@@ -72,3 +72,9 @@ At 783e760e the stages took these seconds, with little else on the machine. The 
 | 73 | 362 | 269 | 142 | 693 | 39 | 192 | 423 | 109 | 200 | 68 | 747 | about 330 |
 
 That is about 18 minutes, and the aim is 15. The 250 mutants take 7,300 s of CPU and the race detector 4,600, so no other split of 32 cores gets there. An earlier run, beside seven other builds, starved two tests of a node's memory into failing. Both now wait where they had given up.
+
+## Later: the mutants filled the disk
+
+One run of CI failed with "no space left on device" after about 300 mutants. Each recompiles everything that imports the edited package, and Go's build cache keeps those objects for five days. We had seen the disk fill on our own machine, emptied the cache by hand, and missed that CI would meet the same.
+
+Each mutant now builds in a cache of its own, which starts as symbolic links to the entries of the user's, and is removed when the mutant has been judged. A new empty cache for the whole run would have had to compile the libraries again, and would still have grown.

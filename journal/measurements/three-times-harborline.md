@@ -21,3 +21,7 @@ The log and the registry together have carried only one Harborline. One machine 
 - **The test network is close behind.** Its tunnel's busiest thread was 65 to 95% full on every node. At Harborline's own load, one slow node's network queued for a second or two every few seconds, and that made the p99. The spacing swung between 0 and about 10 ms, and came too late for those spells.
 - In that run a node was cut off for 8 s, by mistake 0.6 s before the bench expected it. The waits of those seconds reached about 1 s, as calm ones did, and the run's longest was 1.75 s. All 7.5 million appends were acknowledged, no promise was broken and no live lease was lost.
 - The clients took 3.5 to 4.5 of their 8 cores at three times the load, and were not the limit.
+
+## The second question
+
+The protocol thread has since become cheaper, and writers leave a strained node. A node has one protocol thread and one tunnel, and half of each machine was idle. **Do the same 64 cores carry three times Harborline as sixteen nodes of 4 cores, if not as eight of 8?** The answer picks the shape for 200 cores. The smallest cluster has both sets of nodes, which run in turn, and ten machines of 8 cores for the clients.

@@ -3,7 +3,6 @@ package mutants
 import (
 	"errors"
 	"fmt"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,15 +44,15 @@ var firstComplaint = regexp.MustCompile(`(?m)^\s+\w+\.go:\d+: (.*)`)
 // Try runs the heuristic's test in the module at root, keeping its files in dir. The
 // test must pass as the code is and fail with the edits. Try returns how it failed.
 func (h Heuristic) Try(root, dir string) (failure string, err error) {
-	overlay, err := h.mutant().overlay(root, dir)
-	if err != nil {
-		return "", err
-	}
-	output, err := h.Test.run(root)
+	output, err := h.Test.run(toolchain{root: root})
 	if err != nil || strings.Contains(output, "no tests to run") {
 		return "", fmt.Errorf("the test does not pass with the heuristic on:\n%s", output)
 	}
-	output, err = h.Test.run(root, "-overlay", overlay)
+	mutated, err := h.mutant().toolchain(root, dir)
+	if err != nil {
+		return "", err
+	}
+	output, err = h.Test.run(mutated)
 	if err == nil {
 		return "", errors.New("the test passes with the heuristic off")
 	}
@@ -66,11 +65,8 @@ func (h Heuristic) Try(root, dir string) (failure string, err error) {
 	return failure, nil
 }
 
-func (t Test) run(root string, flags ...string) (output string, err error) {
+func (t Test) run(tools toolchain, flags ...string) (output string, err error) {
 	// An edit may leave code unreachable, which vet would refuse.
-	args := []string{"test", "-vet=off", "-tags", "slow", "-run", strings.Join(t.pattern(), "/")}
-	test := exec.Command("go", slices.Concat(args, []string{"./internal/" + t.Package}, flags)...)
-	test.Dir = root
-	text, err := test.CombinedOutput()
-	return string(text), err
+	args := []string{"-vet=off", "-tags", "slow", "-run", strings.Join(t.pattern(), "/"), "./internal/" + t.Package}
+	return tools.run("test", append(args, flags...)...)
 }

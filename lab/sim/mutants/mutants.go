@@ -7,10 +7,8 @@
 package mutants
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 )
@@ -50,35 +48,15 @@ func (m Mutant) Sources(root string) (map[string]string, error) {
 	return sources, nil
 }
 
-// overlay writes the edited files to dir, and returns the value for the go command's -overlay flag.
-func (m Mutant) overlay(root, dir string) (string, error) {
-	sources, err := m.Sources(root)
-	if err != nil {
-		return "", err
-	}
-	replace := map[string]string{}
-	for path, text := range sources {
-		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-		if err := os.WriteFile(replace[path], []byte(text), 0o644); err != nil {
-			return "", err
-		}
-	}
-	overlay := filepath.Join(dir, "overlay.json")
-	encoded, _ := json.Marshal(map[string]any{"Replace": replace}) // Strings always encode.
-	return overlay, os.WriteFile(overlay, encoded, 0o644)
-}
-
 // Build compiles a command of the module at root with the mutant's edits. It
 // keeps its files in dir, and returns the path of the program.
 func (m Mutant) Build(root, command, dir string) (string, error) {
-	overlay, err := m.overlay(root, dir)
+	mutated, err := m.toolchain(root, dir)
 	if err != nil {
 		return "", err
 	}
 	program := filepath.Join(dir, "mutant")
-	build := exec.Command("go", "build", "-ldflags=-w", "-overlay", overlay, "-o", program, command)
-	build.Dir = root
-	if output, err := build.CombinedOutput(); err != nil {
+	if output, err := mutated.run("build", "-ldflags=-w", "-o", program, command); err != nil {
 		return "", fmt.Errorf("build mutant %s: %w\n%s", m.Name, err, output)
 	}
 	return program, nil

@@ -215,20 +215,20 @@ var firstPanic = regexp.MustCompile(`(?m)^(panic: .*)`)
 // Tell plays a story with the mutant's edits in the module at root, keeping its files in dir.
 // It returns the first seed with which the story fails only because of them, and how it fails.
 func (m Mutant) Tell(story Test, root, dir string) (seed int, failure string, err error) {
-	overlay, err := m.overlay(root, dir)
+	mutated, err := m.toolchain(root, dir)
 	if err != nil {
 		return 0, "", err
 	}
 	for seed := range storySeeds {
 		seedFlag := fmt.Sprint("-seed=", seed)
-		broken, err := story.run(root, "-overlay", overlay, seedFlag)
+		broken, err := story.run(mutated, seedFlag)
 		if err == nil {
 			continue
 		}
 		if !strings.Contains(broken, "--- FAIL") {
 			return 0, "", fmt.Errorf("the story doesn't run:\n%s", broken)
 		}
-		if sound, err := story.run(root, seedFlag); err != nil {
+		if sound, err := story.run(toolchain{root: root}, seedFlag); err != nil {
 			return 0, "", fmt.Errorf("the story fails without the mutant too:\n%s", sound)
 		}
 		for _, pattern := range []*regexp.Regexp{firstComplaint, firstPanic} {
