@@ -25,3 +25,17 @@ The log and the registry together have carried only one Harborline. One machine 
 ## The second question
 
 The protocol thread has since become cheaper, and writers leave a strained node. A node has one protocol thread and one tunnel, and half of each machine was idle. **Do the same 64 cores carry three times Harborline as sixteen nodes of 4 cores, if not as eight of 8?** The answer picks the shape for 200 cores. The smallest cluster has both sets of nodes, which run in turn, and ten machines of 8 cores for the clients.
+
+**No, by neither shape,** at 0268506d. These are single calm runs of 45 s, which were not checked. The hosts withheld up to half of a machine, and that changed by the second.
+
+| nodes | load | acknowledged, a second | p99 | a node's cores | its tunnel's |
+| --- | --- | --- | --- | --- | --- |
+| 8 of 8 cores | 3 times | about 430,000 of 450,000 | 15 s, and growing slowly | 2.1 to 3.0 | 0.6 to 0.7 |
+| 8 of 8 cores | 2 times | all | 7 to 10 s, from a backlog that stayed | 1.2 to 2.8 | 0.5 to 0.95 |
+| 16 of 4 cores | 3 times | 320,000 to 380,000 | over 30 s | 1.3 to 1.6 | 0.5 to 0.8 |
+
+Eight nodes now serve 1.6 times what they did, on another set of machines. Twice the nodes served less, and each client machine then moved 165,000 segments a second in place of 100,000: a client has fewer requests for each link, so a spacing gathers fewer. So the 200 cores are 25 nodes of 8.
+
+## The third question
+
+**What is the largest multiple that 25 nodes of 8 cores carry, with direct and with relayed clients, and what does the floor carry on the same machines?** A relayed client has one link whatever the number of nodes, so the model expects it to win here. It takes those 25, and 30 machines of 8 cores for the clients.
