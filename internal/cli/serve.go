@@ -153,6 +153,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
+	// Lets Envoy and gRPC's own resolvers follow services. Off, since with TLS the node then reads a stranger's first request, for
+	// the token in it: turn it on for such callers (journal/xds.md).
+	f.StringSliceVar(&c.XDSPrefixes, "xds-prefix", nil, "serve by xDS, on the node's port, the services whose names start with `PREFIX,...`")
 	// Spares callers the refused connections of a stop. Off, since it lengthens every stop: set it behind a balancer
 	// that doesn't try another node (journal/behind-a-load-balancer.md).
 	f.DurationVar(&c.StopDelay, "stop-delay", 0, "when told to stop, fail the probes and go on serving for this long first, so that a load balancer notices")

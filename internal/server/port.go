@@ -55,6 +55,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	p := &port{peers: peers, gateway: service, grpc: newGRPCServer(l.guard), others: others}
 	api.RegisterTidelineServer(p.grpc, p.gateway)
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
+	c.serveXDS(p.grpc, l.guard, service)
 	reflection.Register(p.grpc)
 
 	if room := l.guard.FitDescriptors(); room < cmp.Or(c.Limits.Connections, guard.DefaultLimits.Connections) {

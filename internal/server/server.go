@@ -60,6 +60,8 @@ type Config struct {
 	Archive *bucket.Location
 	// DNS is served only if its Listen is set.
 	DNS nameserver.Config
+	// XDSPrefixes pick the services that are served by xDS. Without any, it is off.
+	XDSPrefixes []string
 	// Certs is the node's directory of certificates. With it the port speaks only TLS,
 	// and clients need tokens. Without, Listen must be loopback unless Insecure is set.
 	Certs    string

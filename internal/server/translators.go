@@ -7,13 +7,18 @@ import (
 	"net/http"
 	"time"
 
+	discoverypb "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
+	"google.golang.org/grpc"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/server/calls"
+	"github.com/harborline/tideline/internal/server/gateway"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/metrics"
 	"github.com/harborline/tideline/internal/server/nameserver"
 	"github.com/harborline/tideline/internal/server/web"
+	"github.com/harborline/tideline/internal/server/xds"
 )
 
 // maxHeaderBytes bounds what is read of an HTTP request before its token is checked.
@@ -51,6 +56,14 @@ func newTranslators(c Config, g *guard.Guard, service api.TidelineServer, node m
 		}
 	}
 	return t, nil
+}
+
+// serveXDS adds xDS to the port's gRPC server, if any prefix is to be served.
+func (c Config) serveXDS(on *grpc.Server, g *guard.Guard, service *gateway.Gateway) {
+	history := func() string { return api.ClusterName(g.Cluster()) + "-" + g.LaterHistory(0) }
+	if len(c.XDSPrefixes) > 0 {
+		discoverypb.RegisterAggregatedDiscoveryServiceServer(on, xds.New(xds.Config{Prefixes: c.XDSPrefixes, Follow: service.Follow, History: history}))
+	}
 }
 
 // httpHosts is web.Config.Hosts. With TLS, a browser checks the name against the certificate.

@@ -16,9 +16,9 @@ import (
 )
 
 // startSecure returns a cluster with TLS on, an admin's token, and one that reads orders.
-func startSecure(t *testing.T) (c cluster, admin, reader string) {
+func startSecure(t *testing.T, args ...string) (c cluster, admin, reader string) {
 	t.Helper()
-	local := clustertest.Start(t, localcluster.Config{Shards: 4, Secure: true})
+	local := clustertest.Start(t, localcluster.Config{Shards: 4, Secure: true, Args: args})
 	admin, err := local.CreateToken(t.Context(), "admin", client.Rights{Admin: []string{""}})
 	check(t, err)
 	reader, err = local.CreateToken(t.Context(), "reader", client.Rights{Read: []string{"orders"}})

@@ -42,7 +42,7 @@ type Call struct {
 }
 
 var byMethod = func() map[string]*Call {
-	index := map[string]*Call{healthpb.Health_Watch_FullMethodName: {Allow: anyToken[any]}}
+	index := map[string]*Call{healthpb.Health_Watch_FullMethodName: {Allow: anyToken[any]}, XDS.Method: XDS}
 	for _, c := range All {
 		index[c.Method] = c
 	}

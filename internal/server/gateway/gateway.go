@@ -150,6 +150,11 @@ func (g *Gateway) Status(ctx context.Context, r *api.StatusRequest) (*api.Status
 	})
 }
 
+// Follow is follow for a protocol that needs only the client of the call's token.
+func (g *Gateway) Follow(ctx context.Context, work func(context.Context, *client.Client) error) error {
+	return g.follow(ctx, func(ctx context.Context, t *tenant) error { return work(ctx, t.client) })
+}
+
 // follow runs a call with many answers, until the node sends its watchers elsewhere.
 func (g *Gateway) follow(ctx context.Context, work func(context.Context, *tenant) error) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -103,7 +103,7 @@ func (c *call) begin(ctx context.Context, account *Account) (context.Context, er
 func (c *call) monitors() bool { return c.kind == calls.Of(api.Tideline_Status_FullMethodName) }
 
 func (c *call) answersUse() Use {
-	if c.kind != nil && (c.kind.Stream != nil || c.kind.Method == api.Tideline_WatchPipeline_FullMethodName) {
+	if c.kind != nil && (c.kind.Stream != nil || c.kind == calls.XDS || c.kind.Method == api.Tideline_WatchPipeline_FullMethodName) {
 		return Deliveries
 	}
 	return Answers

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 const (
@@ -122,10 +123,16 @@ func checkDecoded(request any) error {
 	if _, ours := request.(generatedMessage); ours {
 		return ErrTooManyFields
 	}
+	if _, ofXDS := request.(*calls.XDSRequest); ofXDS {
+		return errLargeXDSRequest
+	}
 	return errLargeStockRequest
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
+	if request, ofXDS := v.(*calls.XDSRequest); ofXDS {
+		return c.unmarshalXDS(data, request)
+	}
 	request := v.(proto.Message)
 	m, ours := v.(generatedMessage)
 	if !ours && data.Len() > maxStockRequestBytes {

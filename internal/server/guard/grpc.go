@@ -105,7 +105,7 @@ func (w *wire) arrived() {
 }
 
 // admitCall runs on a call's headers, so a call is counted before any of its request is
-// read, and a stranger's is never read at all, unless it is a health check.
+// read, and a stranger's is never read at all, unless it is a health check, or of xDS and may have a token in it.
 func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	// This comes first, since a node knows nothing of another cluster's tokens.
 	if wanted := info.Header.Get(api.ClusterHeader); len(wanted) > 0 && wanted[0] != api.ClusterName(g.Cluster()) {
@@ -127,7 +127,8 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 		pass, err := g.Enter(on.conn, header, c.monitors())
 		if err == nil {
 			c.pass, account, timeout = pass, pass.Account, RequestTimeout
-		} else if info.FullMethodName != healthpb.Health_Watch_FullMethodName {
+		} else if info.FullMethodName != healthpb.Health_Watch_FullMethodName && (c.kind != calls.XDS || header != "") {
+			c.sendElsewhere(on.conn, err)
 			return ctx, err
 		}
 	}
@@ -178,11 +179,21 @@ func (g *Guard) tellHistory(ctx context.Context, c *call) {
 	}
 }
 
-func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
 	c := callOf(stream.Context())
+	defer func() { c.sendElsewhere(c.conn, err) }()
 	answerPlainly(stream.Context())
-	if c.pass == nil { // It watches the node's health, which takes no right.
-		c.pass = newPass(access.Rights{}, g.strangers)
+	reader, ok := grpc.ServerTransportStreamFromContext(stream.Context()).(messageReader)
+	if !ok {
+		return status.Error(codes.Unimplemented, "this node was built with a version of gRPC whose streams it can't read")
+	}
+	s := &checkedStream{ServerStream: stream, reader: reader, guard: g, call: c}
+	if c.pass == nil { // It watches the node's health, which takes no right, or has yet to show its token.
+		if c.pass = newPass(access.Rights{}, g.strangers); c.kind == calls.XDS {
+			if s.first, err = g.admitByFirstRequest(s); err != nil {
+				return toWire(stream.Context(), err)
+			}
+		}
 	}
 	// Reflection tells no more than the .proto file does, so any token will do. Its
 	// requests keep coming, so they have no timeout, and stay charged as partial.
@@ -191,7 +202,7 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 		c.timeout.Stop()
 	}
 	pipeline := info.IsClientStream && !public
-	if !pipeline {
+	if !pipeline || c.kind == calls.XDS {
 		release, err := c.becomeWatch(c.pass.Account)
 		if err != nil {
 			return err
@@ -199,11 +210,7 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 		defer release()
 	}
 	return toWire(stream.Context(), c.serveStream(stream.Context(), func(ctx context.Context, out *outlet) error {
-		reader, ok := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
-		if !ok {
-			return status.Error(codes.Unimplemented, "this node was built with a version of gRPC whose streams it can't read")
-		}
-		s := &checkedStream{ServerStream: stream, reader: reader, ctx: ctx, guard: g, call: c, public: public, pipeline: pipeline, out: out}
+		s.ctx, s.public, s.pipeline, s.out = ctx, public, pipeline, out
 		if pipeline {
 			return handle(service, newPipelineStream(s))
 		}
@@ -251,6 +258,8 @@ type checkedStream struct {
 	guard  *Guard
 	// pipeline is set if requests keep coming, and answered once the header has been set.
 	pipeline, answered bool
+	// first is a request that was read for its token, and that the handler has yet to get.
+	first *calls.XDSRequest
 }
 
 func (s *checkedStream) Context() context.Context { return s.ctx }

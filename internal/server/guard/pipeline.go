@@ -3,6 +3,8 @@ package guard
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 )
 
@@ -16,7 +18,10 @@ func newPipelineStream(s *checkedStream) pipelineStream {
 }
 
 func (s pipelineStream) RecvMsg(request any) error {
-	if err := s.receive(request); err != nil {
+	if s.first != nil {
+		proto.Merge(request.(proto.Message), s.first)
+		s.first = nil
+	} else if err := s.receive(request); err != nil {
 		return err
 	}
 	return s.call.pass.Allow(s.call.kind, request)
