@@ -13,7 +13,6 @@ import (
 	discoverypb "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -213,6 +212,9 @@ func TestANodeThatCannotConfirmAListEndsTheStreamAndSendsNone(t *testing.T) {
 	c := start(t, false)
 	old, late := &caller{cluster: c, request: asking(endpointsKind, "app/web")}, &caller{cluster: c, request: asking(endpointsKind, "app/unseen")}
 	old.gets(first)
+	// This follows nothing, and so ends only with the connection.
+	bystander := &caller{cluster: c, request: asking(endpointsKind, "unserved")}
+	bystander.gets("unserved is PermissionDenied")
 	c.register(client.Instance{Service: "app/unseen", Name: "a", Endpoint: "192.0.2.2:80"})
 	localcluster.Kill(c.Node(1), c.Node(2))
 	if answer, err := late.once(); status.Code(err) != codes.Unavailable {
@@ -221,8 +223,8 @@ func TestANodeThatCannotConfirmAListEndsTheStreamAndSendsNone(t *testing.T) {
 	if answer, err := old.once(); status.Code(err) != codes.Unavailable {
 		t.Errorf("the old caller got %q, %v", answer, err)
 	}
-	if !c.conn.WaitForStateChange(c.ctx, connectivity.Ready) {
-		t.Fatal("the node kept the connection, so its callers would try no other")
+	if _, err := bystander.once(); status.Code(err) != codes.Unavailable {
+		t.Fatalf("the node kept the connection, so its callers would try no other: %v", err)
 	}
 
 	check(t, c.Node(1).Start())
