@@ -7,7 +7,7 @@
 #
 # Each node takes its zone from a label that Kubernetes copies from its machine, from version 1.35 on.
 # Check that `tideline status` shows the zones. To grow, raise replicas and leave TIDELINE_JOIN as it is.
-# To shrink, follow "Adding and retiring nodes" in docs/deploying.md.
+# To shrink, follow "Adding and retiring nodes" in docs/runbooks.md.
 apiVersion: v1
 kind: Service
 metadata:

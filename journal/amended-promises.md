@@ -1,6 +1,6 @@
 # Amended promises
 
-Each line of [the promises](../docs/promises.md) that has changed since b18acb5, as it was and as it is. P1 to P5 have not changed. Lines 75 to 94 are new, and repeat what the pages on groups, locks, values, streams, namespaces and the archive promise. Line 23 stands, and now notes an exception that the limits make.
+Each line of [the promises](../docs/contributing/promises.md) that has changed since b18acb5, as it was and as it is. P1 to P5 have not changed. Lines 75 to 94 are new, and repeat what the pages on groups, locks, values, streams, namespaces and the archive promise. Line 23 stands, and now notes an exception that the limits make.
 
 ## 11: idempotency keys
 

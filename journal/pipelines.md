@@ -2,7 +2,7 @@
 
 A gRPC caller paid for one call for each append and renewal, and had no way to tell a frozen or isolated node from a slow one. In the failover workload its longest wait was 11 s, and its retries made duplicates.
 An independent review also found that calls to one dead shard, or a few hundred stalled watchers, harmed every other caller of a node.
-The rules that came out of this are in [docs/api.md](../docs/api.md#rules-for-callers).
+The rules that came out of this are in [docs/api.md](../docs/grpc.md#rules-for-callers).
 
 ## The calls
 

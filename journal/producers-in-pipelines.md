@@ -9,7 +9,7 @@ The aim: a gRPC caller that knows nothing of shards resends its unanswered appen
 
 ## The design
 
-The caller names a producer, numbers its appends, and says its floor and which appends are resent. It also carries an opaque **mark** from the node. [docs/api.md](../docs/api.md#producers) has the five rules.
+The caller names a producer, numbers its appends, and says its floor and which appends are resent. It also carries an opaque **mark** from the node. [docs/api.md](../docs/grpc.md#producers) has the five rules.
 The log's format and its rule for admitting a write are unchanged. `session/producer.go` gives each call its own queue for each shard, and the rest of the way is the Go client's.
 
 The options below were weighed on paper, and only the chosen ones were built.

@@ -1,7 +1,7 @@
 # Seeing the harm of a reaction in the simulator
 
 An independent review found that the rule of health did harm on ordinary machines. Five busy VMs collapsed with no fault, as healthy nodes were relieved one after another. Where every node stalled now and then, shards lacked a replica or a zone for most of the time.
-No test of ours showed either. Work took no time in the simulator, so load never made a node late, and the long runs had only one bad node. So we built `make sweep` and `make sim-noisy` before changing the rule. [docs/testing.md](../docs/testing.md#the-cost-of-reacting) describes them.
+No test of ours showed either. Work took no time in the simulator, so load never made a node late, and the long runs had only one bad node. So we built `make sweep` and `make sim-noisy` before changing the rule. [docs/testing.md](../docs/contributing/testing.md#the-cost-of-reacting) describes them.
 
 ## The finite CPU
 

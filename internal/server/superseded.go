@@ -43,6 +43,6 @@ func (m supersededMark) note(ended error) error {
 }
 
 func (m supersededMark) advise(why error) error {
-	return fmt.Errorf("%w. Keep the disk until you have chosen a history: see Histories in docs/failures.md."+
+	return fmt.Errorf("%w. Keep the disk until you have chosen a history: see Histories in docs/disasters.md."+
 		" To go on with this one, stop every node of the other for good, and delete %s", why, m)
 }

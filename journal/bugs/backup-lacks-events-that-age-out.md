@@ -1,6 +1,6 @@
 # A backup could succeed without events that outlived the retention while it copied
 
-**How it showed.** [Promise 64](../../docs/promises.md) says that a backup has every retained event that was acknowledged before it began. One that outlived `--retention` before it was copied was missing. `backup` warned, wrote FILE, and exited with 0. With `--retention 10s` and steady appends, 8 of 10 backups were overtaken so.
+**How it showed.** [Promise 64](../../docs/contributing/promises.md) says that a backup has every retained event that was acknowledged before it began. One that outlived `--retention` before it was copied was missing. `backup` warned, wrote FILE, and exited with 0. With `--retention 10s` and steady appends, 8 of 10 backups were overtaken so.
 
 **Cause.** A backup read each shard as any reader would, and no reader holds up retention. To [fail instead](backup-overtaken-in-silence.md) had saved no event.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A call's end reaches its appends in two ways, each in a goroutine of its own: the context of the message that is being started is cancelled, and the producer is abandoned. If the first comes first, the rest of that message is refused. gRPC may then deliver another message, whose context is new. Its appends are sent, and name no dropped one as their `after`. The shard stores them, and from then on can't take a lower sequence. A build that logged both steps showed this order for each of the two appends that it told "unknown".
 
-[The API's third reason](../../docs/api.md#producers) for such an answer covers the case in its words. But nothing had stood in that append's way, and `Producer.Abandon` takes the newest first to prevent just this.
+[The API's third reason](../../docs/grpc.md#producers) for such an answer covers the case in its words. But nothing had stood in that append's way, and `Producer.Abandon` takes the newest first to prevent just this.
 
 **Fix.** A producer's call that has ended starts no further message. In five runs on real nodes under pauses, a trial build with such a check dropped no append in this way, where the build without it dropped 70. An independent test of the fix found nothing wrong in 7 million appends, but its faults didn't show the bug without the fix either.
 

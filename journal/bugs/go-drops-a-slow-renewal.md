@@ -27,7 +27,7 @@ It took two fixes. [An independent review](../reviews/of-what-no-system-can-do.m
 
 A proxy acknowledges packets at once. A link whose TCP is resending is kept by the same rule, which was not tried on a real network.
 
-**What is left.** A holder counts from the sending, so answers must come within about half the TTL, or 0.4 of it for the commands, which stop COMMAND early. [The manual](../../docs/api.md#rules-for-callers) says so. A client without a lease still gives a dial 3 s at most, so it can't begin on such a network.
+**What is left.** A holder counts from the sending, so answers must come within about half the TTL, or 0.4 of it for the commands, which stop COMMAND early. [The manual](../../docs/grpc.md#rules-for-callers) says so. A client without a lease still gives a dial 3 s at most, so it can't begin on such a network.
 
 **Cost.** While nothing answers, a holder has up to two connections to a node, and three more dials waiting.
 

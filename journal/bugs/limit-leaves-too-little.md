@@ -1,6 +1,6 @@
 # `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files
 
-**How it showed.** [Promise 18](../../docs/promises.md) says that the limit leaves three quarters of itself. Another node keeps trimming a busy shard, whose files here also hold a quiet one. With a limit of 256 KiB and 150 kB of history in all, the quiet shard lost 79 of its 100 records.
+**How it showed.** [Promise 18](../../docs/contributing/promises.md) says that the limit leaves three quarters of itself. Another node keeps trimming a busy shard, whose files here also hold a quiet one. With a limit of 256 KiB and 150 kB of history in all, the quiet shard lost 79 of its 100 records.
 On four real nodes, one with a limit of 4 MiB and the others of 16, a quiet shard lost 333 of its 400 small events. Now it loses none, and those three logs stay within their limit, in 17 files each.
 
 **Cause.** The log drops whole files. So a file could always go if a quarter of it was trimmed, or [the log grew to 441% of its limit](../repair-and-room.md).

@@ -18,5 +18,5 @@ That left the bug itself, for whoever set the flag. Its test had one caller, and
   It also deletes newer records before older ones with no flood at all: `TestTheLimitLeavesMostOfItselfWhateverHappens` failed in all 15 runs with true clocks, where a shard with larger events kept 72 to 90 of its 131. Four more of the store's tests failed.
 - **Refuse a token's events near the limit** once it has its `fairshare`. The test failed, because the busy stream's appends were refused. A cluster with one tenant would stop at its limit, which is what the flag is there to avoid.
 
-**Why no rule keeps both.** In the test, the quiet event is the oldest record, and twice the limit is acknowledged after it. To stay within the limit a node must delete something, and [promise 18](../../docs/promises.md) says that the oldest goes first.
+**Why no rule keeps both.** In the test, the quiet event is the oldest record, and twice the limit is acknowledged after it. To stay within the limit a node must delete something, and [promise 18](../../docs/contributing/promises.md) says that the oldest goes first.
 So the event is safe only if the flood is refused. Without the flag it is, by a full disk. To refuse only the flood takes a quota for each token, which is out of scope. A quota that the operator sets has not been tried, and nothing here shows that it would fail.

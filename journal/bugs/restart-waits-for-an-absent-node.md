@@ -1,6 +1,6 @@
 # After a power cut, two nodes of three wait for the third
 
-**Open.** Rank 302: After a power cut from which a machine doesn't return, or one on a single machine while another node is down or stuck, the rest wait for that node. Start it, or run [`tideline vouch`](../../docs/failures.md#the-cluster-waits-for-an-absent-node).
+**Open.** Rank 302: After a power cut from which a machine doesn't return, or one on a single machine while another node is down or stuck, the rest wait for that node. Start it, or run [`tideline vouch`](../../docs/disasters.md#the-cluster-waits-for-an-absent-node).
 
 **How it shows.** All nodes lose power, and one never returns. Or a node loses power and restarts while another is down, or has a stalled disk. Two replicas and two voters then run and can talk, which by promise 44 is enough.
 Yet shards stay down, or can't fail over, until the absent node is back or an operator runs `tideline vouch`. Nothing is lost.

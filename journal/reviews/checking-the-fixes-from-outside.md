@@ -1,6 +1,6 @@
 # The promises, checked from outside before and after the fixes
 
-An independent check ran each node as a process with its own network namespace and file system, recorded what clients sent and got under faults, and held the record to [the frozen list](../../docs/promises.md).
+An independent check ran each node as a process with its own network namespace and file system, recorded what clients sent and got under faults, and held the record to [the frozen list](../../docs/contributing/promises.md).
 It read no implementation. The machine was shared, at a load average of 40 to 230.
 
 | commit | of 23 schedules | which failed |

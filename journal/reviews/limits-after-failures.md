@@ -1,6 +1,6 @@
 # The limits that the documents gained after a failure, and what became of each
 
-A review of ad4b8b0 listed the sentences that had been added to excuse a failure. A weaker sentence is no fix, so each was gone through again. Numbers are those of [the promises](../../docs/promises.md).
+A review of ad4b8b0 listed the sentences that had been added to excuse a failure. A weaker sentence is no fix, so each was gone through again. Numbers are those of [the promises](../../docs/contributing/promises.md).
 
 ## Fixed, and gone from the documents
 

@@ -4,7 +4,7 @@ An independent review, with the code open, of [unheard leases](../unheard-leases
 
 ## Method
 
-It extended an earlier review's black-box checker, which is not in the repository. Each node is a process with its own network namespace and file system. Clients call by Go, gRPC and HTTP while nodes are killed, paused, cut off, wiped or lose power, and the record is checked against [the promises](../../docs/promises.md). The checker catches all 78 ways in which it was given a spoiled record. Nodes and clients shared three cores of a busy machine.
+It extended an earlier review's black-box checker, which is not in the repository. Each node is a process with its own network namespace and file system. Clients call by Go, gRPC and HTTP while nodes are killed, paused, cut off, wiped or lose power, and the record is checked against [the promises](../../docs/contributing/promises.md). The checker catches all 78 ways in which it was given a spoiled record. Nodes and clients shared three cores of a busy machine.
 
 The 19 runs counted here were on four builds, as fixes landed. Two more, of dead machines and zones, passed on a fifth. They took 51 minutes, with 173 faults, 2.6 million acknowledged appends, 1.8 million tries at renewing, 14,260 marks and 6,257 revivals.
 

@@ -28,7 +28,7 @@ All with seed 1. Every run kept every promise, and caught each falsified record.
 
 ## A second recorder
 
-A throwaway program, not kept, offered about 1,800 writes a second to 8 shards, over gRPC and HTTP, by the [rules for callers](../../docs/api.md#rules-for-callers).
+A throwaway program, not kept, offered about 1,800 writes a second to 8 shards, over gRPC and HTTP, by the [rules for callers](../../docs/grpc.md#rules-for-callers).
 It retried keys at other nodes, raced them at two, and repeated them up to 100 s later. It also held leases, watched every shard, read streams from their start, and read everything back.
 Its checker caught all of 14 falsifications, on each of two records.
 

@@ -1,6 +1,6 @@
 # The last check from outside
 
-An independent check ran each node as a process with its own network namespace and ext4 file system, recorded what clients sent and got while nodes failed under load, and held the record to [the promises](../../docs/promises.md). [The patch](outside-checker.patch) has the changes to the checker since b18acb5, with its manual. The implementation was read only to trace failures.
+An independent check ran each node as a process with its own network namespace and ext4 file system, recorded what clients sent and got while nodes failed under load, and held the record to [the promises](../../docs/contributing/promises.md). [The patch](outside-checker.patch) has the changes to the checker since b18acb5, with its manual. The implementation was read only to trace failures.
 
 **No run lost an acknowledged write, gave a wrong read or watch, or ended a lease early.** That includes TLS with tokens, packs, the archive, groups, locks, values and the upgrade from b18acb5.
 

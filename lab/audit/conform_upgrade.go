@@ -25,7 +25,7 @@ func install(program, path string) error {
 	return errors.Join(os.RemoveAll(path), os.Symlink(program, path))
 }
 
-// upgradeTo follows docs/deploying.md under the load. While the releases are
+// upgradeTo follows docs/upgrading.md under the load. While the releases are
 // mixed, each node is frozen in turn, so that shards fail over in both directions.
 func (s *suite) upgradeTo(ctx context.Context, binary string) error {
 	cluster := s.nodes.Cluster()

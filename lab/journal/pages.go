@@ -14,7 +14,7 @@ const indexHead = `# The journal
 
 Each entry here is one key decision: the problem, what was tried, the numbers, and the wrong guesses.
 Entries describe the commits that they name, so the code may have moved on. P1 to P5 and L1 to L4 are the
-[promises](../docs/testing.md#the-promises-by-number), and "rule 8" is one of [the rules](../ARCHITECTURE.md#the-rules).
+[promises](../docs/contributing/testing.md#the-promises-by-number), and "rule 8" is one of [the rules](../ARCHITECTURE.md#the-rules).
 
 For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storage](storage.md) and [the simulator](simulator.md) first.
 

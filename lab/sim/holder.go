@@ -6,7 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// A holder is a gRPC caller that keeps one lease by the rules of docs/api.md: it renews through
+// A holder is a gRPC caller that keeps one lease by the rules of docs/grpc.md: it renews through
 // one node's gateway, and takes a renewal that has failed, or waited a sixth of the TTL, to the next.
 // The run fails if the lease expires.
 type holder struct {

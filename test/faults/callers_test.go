@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/tideline/lab/bench/workload"
 )
 
-// These callers follow the rules of docs/api.md.
+// These callers follow the rules of docs/grpc.md.
 
 func (c *cluster) gateway(n *localcluster.Node) api.TidelineClient {
 	conn, err := grpc.NewClient("passthrough:///"+n.Addr, grpc.WithNoProxy(), grpc.WithTransportCredentials(insecure.NewCredentials()))

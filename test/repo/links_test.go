@@ -55,3 +55,16 @@ func TestCommentsNameJournalEntriesThatExist(t *testing.T) {
 		}
 	}
 }
+
+func TestCodeNamesPagesThatExist(t *testing.T) {
+	page := regexp.MustCompile(`(?:^|[^a-z/])(docs/[a-z0-9/-]+\.md)`)
+	for _, extension := range []string{".go", ".proto", ".yaml", ".service", ".cfg"} {
+		for _, name := range files(t, extension) {
+			for _, named := range page.FindAllStringSubmatch(readText(t, name), -1) {
+				if _, err := fs.Stat(repository, named[1]); err != nil {
+					t.Errorf("%s names %s, which doesn't exist", name, named[1])
+				}
+			}
+		}
+	}
+}

@@ -75,7 +75,7 @@ func (s *Store) quorumProblem() string {
 		seen = append(seen, "the Raft log is lost at "+addresses(blank)+" (don't wipe such a disk, which may have last copies)")
 	}
 	return "the epoch store has no quorum, by this node's map of " + addresses(s.host.Map.Members) + ": " + strings.Join(seen, ", and ") +
-		". If the cluster has had other members since, that map is old: mend the network. See docs/failures.md"
+		". If the cluster has had other members since, that map is old: mend the network. See docs/disasters.md"
 }
 
 func addresses(members []shardmap.Member) string {

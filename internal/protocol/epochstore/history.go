@@ -162,7 +162,7 @@ func (s *Store) noteLeftBehind(from peer.Sender) bool {
 	return true
 }
 
-const chooseAdvice = "Each may have the only copy of some writes, so keep the disks of both until you have chosen one: see Histories in docs/failures.md"
+const chooseAdvice = "Each may have the only copy of some writes, so keep the disks of both until you have chosen one: see Histories in docs/disasters.md"
 
 // OtherHistory says so if a node of another history has lately answered, or returns "".
 func (s *Store) OtherHistory() string {

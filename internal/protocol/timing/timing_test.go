@@ -14,7 +14,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 	const promisedExpiry = 2 * time.Second
 	// promisedReadiness is how long after a crash docs/guarantees.md lets a second one stop shards.
 	const promisedReadiness = time.Second
-	// promisedReplacement is how long docs/failures.md lets a follower go without taking records.
+	// promisedReplacement is how long docs/runbooks.md lets a follower go without taking records.
 	const promisedReplacement = 30 * time.Second
 
 	for _, r := range []struct {

@@ -15,6 +15,6 @@
 //	rebuild_test.go   the epoch store is lost too
 //	heuristics_*      what each heuristic saves, in messages or in simulated time
 //
-// docs/testing.md lists the known ways to lose data, each with its story. To
+// docs/contributing/testing.md lists the known ways to lose data, each with its story. To
 // follow one message by message, run it with -tell.
 package stories

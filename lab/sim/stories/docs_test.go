@@ -24,9 +24,9 @@ func TestEveryTestThatTheDocsNameExists(t *testing.T) {
 			sources.WriteString(read(path))
 		}
 	}
-	for _, name := range regexp.MustCompile(`Test[A-Z]\w+`).FindAllString(read(filepath.Join(root, "docs/testing.md")), -1) {
+	for _, name := range regexp.MustCompile(`Test[A-Z]\w+`).FindAllString(read(filepath.Join(root, "docs/contributing/testing.md")), -1) {
 		if !strings.Contains(sources.String(), "func "+name+"(") {
-			t.Errorf("docs/testing.md names %s, which doesn't exist", name)
+			t.Errorf("docs/contributing/testing.md names %s, which doesn't exist", name)
 		}
 	}
 }
