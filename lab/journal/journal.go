@@ -1,6 +1,7 @@
 // Package journal reads the entries in journal/, and makes the two pages that list them:
 // the journal's index of key decisions, and the known issues. The pages are generated so
-// that adding an entry, or fixing a bug, edits no file but the entry itself.
+// that adding an entry, or fixing a bug, edits no file but the entry itself. A decision is
+// listed under "Other decisions" until areas.go names it.
 //
 // An entry begins with "# Title". A decision that no longer holds has a line that begins
 // "**Superseded**", and says by what. An open bug has the line

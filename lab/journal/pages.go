@@ -2,8 +2,10 @@ package journal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -12,11 +14,13 @@ const generated = "<!-- Generated from the entries in journal/ by `go run ./lab/
 
 const indexHead = `# The journal
 
-Each entry here is one key decision: the problem, what was tried, the numbers, and the wrong guesses.
+Each entry here is one design decision: the problem, what was tried, the numbers, and the wrong guesses.
 Entries describe the commits that they name, so the code may have moved on. P1 to P5 and L1 to L4 are the
 [promises](../docs/contributing/testing.md#the-promises-by-number), and "rule 8" is one of [the rules](../ARCHITECTURE.md#the-rules).
+`
 
-For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storage](storage.md) and [the simulator](simulator.md) first.
+const indexTail = `
+## Bugs, reviews and measurements
 
 | folder | has |
 | --- | --- |
@@ -28,7 +32,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 const issuesHead = `# Known issues
 
 These are the open bugs, worst first. Each has a test that is expected to fail, and a journal entry that says what was tried.
-What is simply the nature of a lease or a quorum is in the [guarantees](guarantees.md).
+Limits that any lease or quorum has are in the [guarantees](guarantees.md).
 `
 
 // sections are the headings of the known issues, for the ranks from 100, 200 and 300.
@@ -44,22 +48,56 @@ func Pages(repository fs.FS) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	page, err := index(decisions)
+	if err != nil {
+		return nil, err
+	}
 	return map[string]string{
-		"journal/README.md":    generated + index(decisions),
+		"journal/README.md":    generated + page,
 		"docs/known-issues.md": generated + knownIssues(bugs),
 	}, nil
 }
 
-func index(decisions []Entry) string {
-	var current, superseded strings.Builder
+// index lists every decision once: the key ones, then the others by area, and last those that are superseded.
+func index(decisions []Entry) (string, error) {
+	unlisted := map[string]Entry{}
 	for _, e := range decisions {
-		if e.Superseded == "" {
-			fmt.Fprintf(&current, "- [%s](%s.md)\n", e.Title, e.Name)
-		} else {
-			fmt.Fprintf(&superseded, "- [%s](%s.md). Superseded%s\n", e.Title, e.Name, e.Superseded)
-		}
+		unlisted[e.Name] = e
 	}
-	return indexHead + section("Decisions", current.String()) + section("Superseded", superseded.String())
+	var errs []error
+	take := func(name string) Entry {
+		e, ok := unlisted[name]
+		if !ok {
+			errs = append(errs, fmt.Errorf("lab/journal/areas.go names %s twice, or there is no such entry", name))
+		}
+		delete(unlisted, name)
+		return e
+	}
+
+	var key strings.Builder
+	for i, d := range keyDecisions {
+		fmt.Fprintf(&key, "%d. [%s](%s.md). %s\n", i+1, take(d.name).Title, d.name, d.why)
+	}
+	page := indexHead + section("The ten key decisions", key.String())
+
+	var superseded strings.Builder
+	list := func(names []string) string {
+		var current strings.Builder
+		for _, name := range names {
+			e := take(name)
+			if e.Superseded == "" {
+				fmt.Fprintf(&current, "- [%s](%s.md)\n", e.Title, e.Name)
+			} else {
+				fmt.Fprintf(&superseded, "- [%s](%s.md). Superseded%s\n", e.Title, e.Name, e.Superseded)
+			}
+		}
+		return current.String()
+	}
+	for _, area := range areas {
+		page += section(area.heading, list(strings.Fields(area.names)))
+	}
+	page += section("Other decisions", list(slices.Sorted(maps.Keys(unlisted))))
+	return page + section("Superseded", superseded.String()) + indexTail, errors.Join(errs...)
 }
 
 func knownIssues(bugs []Entry) string {
