@@ -3153,7 +3153,7 @@ type Registration struct {
 	Lock bool `protobuf:"varint,62,opt,name=lock,proto3" json:"lock,omitempty"`
 	// With unheard: how many instances of the service were heard and not draining when this one
 	// was last heard, and the offset of its mark. With them a watcher can refill its list as
-	// Discover does: see docs/api.md.
+	// Discover does: see docs/services.md.
 	HeardAmong    uint32 `protobuf:"varint,63,opt,name=heard_among,json=heardAmong,proto3" json:"heard_among,omitempty"`
 	MarkedAt      uint64 `protobuf:"varint,64,opt,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields

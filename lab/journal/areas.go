@@ -41,6 +41,6 @@ var areas = []struct{ heading, names string }{
 	{"Security and operations", `authority-lapses formats-that-can-grow oldest-release plain-switches probes reading-input
 		seeing-tenants stamps tokens what-status-counts`},
 	{"Code structure", `cutting-the-node request-package state-machines`},
-	{"Testing and measuring", `amended-promises checking-every-record ci-in-lanes comparing-with-rivals faults-without-root
-		heuristics modelling-recovery modelling-the-restart-check sweep thin-clients-and-the-floor`},
+	{"Testing, measuring and documents", `amended-promises checking-every-record ci-in-lanes comparing-with-rivals faults-without-root
+		heuristics modelling-recovery modelling-the-restart-check sweep the-manual thin-clients-and-the-floor`},
 }
