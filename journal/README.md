@@ -168,7 +168,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [One package for requests, and an origin in place of context values](request-package.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 
-## Testing and measuring
+## Testing, measuring and documents
 
 - [Amended promises](amended-promises.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
@@ -179,6 +179,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Modelling a shard's recovery](modelling-recovery.md)
 - [Modelling the restart check](modelling-the-restart-check.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
+- [The manual says what a user needs, and points to the rest](the-manual.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 
 ## Superseded
