@@ -139,7 +139,7 @@ func (c *Client) createGroup(ctx context.Context, g *api.GroupDefinition, start 
 		return err
 	}
 	_, err = c.havingSeen(nil).Command(ctx, api.OpDeleteGroup, g.Name, marshal(g))
-	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant no more than it leaves free", ErrStateFull, api.MaxGroups))
+	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant gets half of what others leave", ErrStateFull, api.MaxGroups))
 }
 
 // startGroup begins a generation of g by a command that send makes, and sets its number.

@@ -43,7 +43,7 @@ func (p preview) losses() string {
 	}
 	text := fmt.Sprintf("The survivors have every write to a shard that was acknowledged before %s. Later ones may be lost.", p.SyncedBefore)
 	if p.UnknownShards > 0 {
-		text += fmt.Sprintf(" That leaves out %d of the %d shards. Each may lose any write, %s.", p.UnknownShards, p.Shards, why)
+		text += fmt.Sprintf(" But %d of the %d shards are not covered by that. Each may lose any write, %s.", p.UnknownShards, p.Shards, why)
 	}
 	return text
 }

@@ -152,7 +152,7 @@ func (m *Machine) Frees(w machine.Write) bool {
 	return w.FenceChange.GetRemove() && old.token != 0 && old.token <= w.Fence.Token
 }
 
-var fullReason = fmt.Sprintf("a shard holds %d MiB of fences, and a tenant no more than it leaves free: remove those that no holder can need", api.MaxShardFenceBytes>>20)
+var fullReason = fmt.Sprintf("a shard holds %d MiB of fences, and a tenant gets half of what others leave: remove those that no holder can need", api.MaxShardFenceBytes>>20)
 
 // Explain returns the explanation of a refusal that is due to a write's fence.
 func (m *Machine) Explain(w *api.Write) machine.Explanation {

@@ -155,7 +155,7 @@ const keyOutdatedReason = "keys from after the call's mark have expired, so this
 	" look whether an earlier one did, and go on with a new key and a new mark"
 
 func (t *Tuning) keysFullReason() string {
-	return fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
+	return fmt.Sprintf("a shard keeps %d of them for about %v, and a tenant gets half of what others leave:"+
 		" try again with the same key, and put more events in each append", t.MaxKeys, api.KeysKeptFor)
 }
 

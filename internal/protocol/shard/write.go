@@ -257,8 +257,8 @@ func (s *shard) explainer(w *write) func(*api.Response) {
 }
 
 func (t *Tuning) stateFullReason() string {
-	return fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
-		" deregister instances, or delete cursors by saving an empty one", t.MaxStateBytes>>20)
+	return fmt.Sprintf("a shard holds %d MiB of them, and a tenant gets half of what others leave:"+
+		" deregister instances, or delete values and saved cursors", t.MaxStateBytes>>20)
 }
 
 func (s *shard) answer(id uint64, o dedup.Outcome) *api.Response {

@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-var fullReason = fmt.Sprintf("a shard remembers %d MiB of trimmed and deleted streams, and a tenant no more than it leaves free."+
+var fullReason = fmt.Sprintf("a shard remembers %d MiB of trimmed and deleted streams, and a tenant gets half of what others leave."+
 	" Each is remembered until its namespace's retention has passed: wait for that, or shorten it", api.MaxShardTrimBytes>>20)
 
 // A census has what each namespace's trims take, for one state.

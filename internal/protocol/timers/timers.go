@@ -166,7 +166,7 @@ func (m *Machine) Explain(w *api.Write) machine.Explanation {
 	}
 	return func(refusal *api.Response, _ bool) {
 		if refusal.Code == api.Code_STATE_FULL {
-			refusal.Message = fmt.Sprintf("a shard takes timers only while its state is under %d KiB, and a tenant no more than it leaves free."+
+			refusal.Message = fmt.Sprintf("a shard takes timers only while its state is under %d KiB, and a tenant gets half of what others leave."+
 				" Each counts as its names, headers and payload, and %d bytes more: cancel some, or make them smaller", m.room.Limit()/2>>10, api.TimerEntryBytes)
 		}
 	}
