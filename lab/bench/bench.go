@@ -36,6 +36,9 @@ const (
 	verifyTimeout = 5 * time.Minute
 	// maxSeed keeps a drawn seed exact in every program's JSON.
 	maxSeed = 1 << 52
+	// A worker's history is read up to workerBytesAhead ahead. While a herd of watchers outruns the
+	// checker, the backlog is then here, and not in the heaps of the clients that are being timed.
+	workerBytesAhead = 2 << 30
 )
 
 // Config says what to run and how. Only Workload is required.
@@ -119,7 +122,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 		return nil, err
 	}
 
-	j := newJudge(r.header, r.Progress)
+	j := newJudge(r.header, 1, r.Progress) // More would take the cores that are being timed.
 	if r.Part != nil {
 		if err := j.saveTo(r.Part.Records); err != nil {
 			return nil, err
@@ -226,7 +229,7 @@ func (r *run) play(ctx context.Context, j *judge) (problems []error, err error) 
 			defer w.history.Close()
 			streams = append(streams, w.history)
 		}
-		return cmp.Or(startErr, history.Merge(streams, j.take))
+		return cmp.Or(startErr, history.Merge(streams, workerBytesAhead, j.take))
 	})
 	tasks.Go(func() (err error) {
 		problems, err = r.direct(ctx, workers)
@@ -266,11 +269,11 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 		for index, addr := range r.members {
 			r.own.Recorder.Lane(0).Add(&history.Record{Op: history.Member, Offset: uint64(index), Text: addr})
 		}
-		if !r.Floor {
-			r.say("reading back all that is retained")
-			if err := load.ReadBack(ctx, r.own); err != nil {
-				problems = append(problems, err)
-			}
+	}
+	if !r.Floor {
+		r.say("reading back all that is retained")
+		if err := load.ReadBack(ctx, r.own, r.header.Share); err != nil {
+			problems = append(problems, err)
 		}
 	}
 	return append(problems, r.crashes()...), nil

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -31,7 +32,7 @@ const maxPutOffBytes = 4 << 30
 type judge struct {
 	header
 	figures *report.Collector
-	checker *check.Checker
+	checker *check.Team
 	saved   io.Writer // If set, the history goes here and not to the checker.
 
 	putOff      []history.Frame
@@ -42,11 +43,11 @@ type judge struct {
 	shown    int // Of the checker's findings.
 }
 
-func newJudge(h header, progress io.Writer) *judge {
+func newJudge(h header, checkers int, progress io.Writer) *judge {
 	j := &judge{header: h, figures: report.NewCollector(h.Plan.Workload, h.Plan.Measured()), progress: progress}
-	j.checker = check.New(check.Config{
+	j.checker = check.NewTeam(check.Config{
 		Timeout: load.Timeout, Retention: h.Plan.Workload.Retention.D(), Skew: history.ClockError + 2*h.Skew, Shared: h.Shared,
-	}, j.figures)
+	}, j.figures, checkers)
 	return j
 }
 
@@ -74,20 +75,20 @@ func (j *judge) take(frame history.Frame) error {
 }
 
 func (j *judge) observe(frame history.Frame) error {
-	err := frame.Each(func(r *history.Record) {
-		j.figures.Observe(r)
-		if j.saved == nil {
-			j.checker.Observe(r)
-		}
-	})
-	if err == nil && j.saved != nil {
+	var garbled, err error
+	count := func() {
+		garbled = frame.Select(func(h history.Head) bool { return !h.Op.IsReaders() }, j.figures.Observe)
+	}
+	if j.saved == nil {
+		err = j.checker.Take(frame, count)
+	} else {
+		count()
 		err = history.WriteFrame(j.saved, frame)
 	}
 	if frame.At != history.Never {
-		j.checker.Advance(frame.At)
 		j.showProgress(frame.At)
 	}
-	return err
+	return cmp.Or(garbled, err)
 }
 
 func (j *judge) showProgress(now time.Duration) {

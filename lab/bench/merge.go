@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/harborline/tideline/lab/bench/history"
@@ -13,8 +16,17 @@ import (
 	"github.com/harborline/tideline/lab/bench/report"
 )
 
+const (
+	// partsBytesAhead is how far the parts' records are read ahead, all together.
+	partsBytesAhead = 1 << 30
+	// Beyond mostCheckers, they would wait for the one goroutine that gathers the figures.
+	mostCheckers = 12
+	// The checkers' entries are most of the heap, and have no pointers, so collecting often costs little.
+	mergeGCPercent = 30
+)
+
 // A Part is one of several runs, usually on several machines, that share a
-// workload and a running cluster. The first part also does the read-back.
+// workload and a running cluster. Each reads back its share of the shards.
 type Part struct {
 	Share load.Share
 	// Start is the same for all parts. Each reads its wall clock once, to find
@@ -50,8 +62,11 @@ func Merge(records []io.Reader, progress io.Writer) (*report.Report, error) {
 		}
 		streams[h.Share.Index], all.Skew = stream, max(all.Skew, h.Skew)
 	}
-	j := newJudge(all, progress)
-	if err := history.Merge(streams, j.take); err != nil {
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(mergeGCPercent))
+	}
+	j := newJudge(all, min(max(runtime.GOMAXPROCS(0)-1, 1), mostCheckers), progress)
+	if err := history.Merge(streams, partsBytesAhead/int64(len(streams)), j.take); err != nil {
 		return nil, err
 	}
 	return j.finish(), nil

@@ -13,11 +13,12 @@
 // tests that need all its observations, and only a digest remains, for the
 // read-back (settle.go).
 //
-// A Checker is not safe for concurrent use.
+// A Checker is not safe for concurrent use. A Team of them uses several cores (team.go).
 package check
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/harborline/tideline/lab/bench/history"
@@ -79,7 +80,11 @@ type Result struct {
 	// Counts has the number of findings for each clause, L1 to L4 included.
 	Counts   map[string]int
 	Examples []Finding
+	Tallies
+}
 
+// Tallies count what is no finding.
+type Tallies struct {
 	Resyncs int
 	// LeaseWarnings counts expiries that were early only if the TTL ran from
 	// the renewal's acknowledgement, and not from its sending.
@@ -93,6 +98,17 @@ type Result struct {
 	Checked, TooOld int
 }
 
+func (t *Tallies) add(more Tallies) {
+	t.Resyncs += more.Resyncs
+	t.LeaseWarnings += more.LeaseWarnings
+	t.LateHolders += more.LateHolders
+	t.Marks += more.Marks
+	t.Revivals += more.Revivals
+	t.LiveMarks += more.LiveMarks
+	t.Checked += more.Checked
+	t.TooOld += more.TooOld
+}
+
 // The clauses that are not promises, but are counted in the same way.
 const (
 	LeaseLost      = "L2"
@@ -104,14 +120,15 @@ const (
 type Checker struct {
 	config  Config
 	timings Timings
-	result  Result
+	tallies Tallies
+	*common
+	// It has the shards whose number, divided by seats, leaves seat.
+	seat, seats uint32
 
 	shards  []*shard
 	readers map[uint64]*reader
 	reads   []read // Waiting for readDelay to pass.
-	// unanswered holds the writes that were not acked, to explain entries that no ack does.
-	unanswered map[content]*attempts
-	quorum     quorumLog
+	quorum  quorumLog
 
 	now, timed, swept time.Duration
 	window            time.Duration
@@ -120,18 +137,26 @@ type Checker struct {
 	readBack          bool   // The read-back has begun, so the window stands still.
 }
 
+// common is what the members of a team share.
+type common struct {
+	mu     sync.Mutex
+	result Result // Without its Tallies.
+	// unanswered holds the writes that were not acked, to explain entries that no ack does. Their records may name no shard.
+	unanswered map[content]*attempts
+}
+
 // New returns a checker that has seen nothing.
 func New(config Config, timings Timings) *Checker {
 	if config.MaxEntries == 0 {
 		config.MaxEntries = defaultMaxEntries
 	}
 	c := &Checker{
-		config:     config,
-		timings:    timings,
-		result:     Result{Counts: map[string]int{}},
-		readers:    map[uint64]*reader{},
-		unanswered: map[content]*attempts{},
-		quorum:     quorumLog{quickest: map[uint64][]exchange{}},
+		config:  config,
+		timings: timings,
+		common:  &common{result: Result{Counts: map[string]int{}}, unanswered: map[content]*attempts{}},
+		seats:   1,
+		readers: map[uint64]*reader{},
+		quorum:  quorumLog{quickest: map[uint64][]exchange{}},
 	}
 	c.window = c.shortestWindow() + config.Retention
 	return c
@@ -212,7 +237,11 @@ func (c *Checker) Finish(loadEnded time.Duration) {
 }
 
 // Result returns the findings so far.
-func (c *Checker) Result() Result { return c.result }
+func (c *Checker) Result() Result {
+	result := c.result
+	result.Tallies = c.tallies
+	return result
+}
 
 // shortestWindow is long enough for every write to have its outcome.
 func (c *Checker) shortestWindow() time.Duration { return 2*c.config.Timeout + 2*deadlineSlack }
@@ -221,6 +250,8 @@ func (c *Checker) shortestWindow() time.Duration { return 2*c.config.Timeout + 2
 func (c *Checker) before(a, b time.Duration) bool { return a+c.config.Skew < b }
 
 func (c *Checker) found(clause, format string, args ...any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if clause[0] == 'P' {
 		c.result.Violations++
 	}

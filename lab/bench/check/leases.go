@@ -218,7 +218,7 @@ func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 		case c.before(l.reported, l.renewal.from+l.ttl):
 			c.found("P5a", "%s", story())
 		case l.reported < l.renewal.to+l.ttl:
-			c.result.LeaseWarnings++
+			c.tallies.LeaseWarnings++
 		}
 		if !l.excused() {
 			c.lost(l, story())
@@ -241,7 +241,7 @@ func (c *Checker) lost(l *lease, story string) {
 		c.found(LeaseLost, "%s; the holder tried again at %v, and last at %v", story, slices.Min(l.failed), l.tried)
 		return
 	}
-	c.result.LateHolders++
+	c.tallies.LateHolders++
 	c.found(LeaseLost, "%s; the holder ran late, and began no try within the TTL; it last tried at %v", story, l.tried)
 }
 

@@ -133,10 +133,10 @@ func (s *shard) covered(name history.Topic, from, to uint64) bool {
 // observation is too old or contradicts an earlier one.
 func (c *Checker) merge(s *shard, r *history.Record) *entry {
 	if r.Offset < s.floor {
-		c.result.TooOld++
+		c.tallies.TooOld++
 		return nil
 	}
-	c.result.Checked++
+	c.tallies.Checked++
 	e := s.at(r.Offset)
 	if e == nil {
 		return c.insert(s, r)

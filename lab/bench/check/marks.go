@@ -150,14 +150,14 @@ func (c *Checker) checkMarks(s *shard, l *lease, watched time.Duration) {
 			c.found("P1d", "shard %d offset %d: incarnation %d is made unheard=%v, as it was already", s.id, f.offset, l.incarnation, f.marks)
 		}
 		if before = f; !f.marks {
-			c.result.Revivals++
+			c.tallies.Revivals++
 			continue
 		}
 		if f.made.to <= watched {
-			c.result.Marks++
+			c.tallies.Marks++
 		}
 		if l.ttl > 0 && !slices.ContainsFunc(l.silences, func(p period) bool { return p.from <= f.made.to && f.made.from <= p.to+l.ttl }) {
-			c.result.LiveMarks++
+			c.tallies.LiveMarks++
 		}
 		if c.wasSafe(l, f.made) {
 			c.found("P5a", "shard %d incarnation %d, TTL %v, was marked unheard at offset %d between %v and %v, within a TTL of an acked renewal",

@@ -19,6 +19,9 @@ type reader struct {
 	places map[uint32]*place // By shard.
 	last   *place            // Spares most readers the map.
 
+	// begunElsewhere is set if another member of the team has a place of it.
+	begunElsewhere bool
+
 	attached bool
 	// since is when it attached or returned. It doesn't wait for what was due before.
 	since time.Duration
@@ -61,6 +64,8 @@ type delivery struct {
 	since, got time.Duration
 }
 
+func (w *reader) begun() bool { return len(w.places) > 0 || w.begunElsewhere }
+
 func (w *reader) String() string {
 	role := map[history.Role]string{history.Replayer: "replay", history.ReadBack: "read-back"}[w.role]
 	if role == "" {
@@ -101,7 +106,7 @@ func (c *Checker) onReader(w *reader, r *history.Record) {
 		c.queueRead(r, w.topic, false)
 		return
 	case history.Resync:
-		if w.topic.IsGroup() && len(w.places) > 0 && w.places[r.Shard] == nil { // It is the late snapshot of a shard.
+		if w.topic.IsGroup() && w.begun() && w.places[r.Shard] == nil { // It is the late snapshot of a shard.
 			c.place(w, r)
 			c.queueRead(r, w.topic, true)
 			return
@@ -216,7 +221,7 @@ func skipClause(w *reader, r *history.Record, skipped *entry) string {
 
 func (c *Checker) onResync(w *reader, p *place, r *history.Record) {
 	s := p.shard
-	c.result.Resyncs++
+	c.tallies.Resyncs++
 	if r.Offset < p.next {
 		c.found("P3c", "%v was resynced at %v back to offset %d of shard %d, from %d", w, r.Got, r.Offset, s.id, p.next)
 	}
@@ -265,7 +270,7 @@ func (c *Checker) finishReader(w *reader) {
 	if w.behind > 0 {
 		c.timings.CaughtUp(w.since, history.Never)
 	}
-	if len(w.places) == 0 {
+	if !w.begun() && c.seat == 0 {
 		c.found(StuckWatcher, "%v, attached at %v, never got anything", w, w.since)
 	}
 	for _, p := range w.places {

@@ -51,6 +51,8 @@ func (c *Checker) onWrite(r *history.Record) {
 }
 
 func (c *Checker) rememberUnanswered(r *history.Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	a := c.unanswered[contentOf(r)]
 	if a == nil {
 		if r.Outcome != history.Unknown && len(c.unanswered) >= maxRefusals {
@@ -67,16 +69,26 @@ func (c *Checker) rememberUnanswered(r *history.Record) {
 	}
 }
 
+// spendAttempt returns the attempts at some content, and then counts one fewer of them as unknown.
+func (c *Checker) spendAttempt(of content) (before attempts, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := c.unanswered[of]
+	if a == nil {
+		return attempts{}, false
+	}
+	before, a.unknown = *a, max(a.unknown-1, 0)
+	return before, true
+}
+
 // claim finds the write behind an entry that no acknowledgement explains.
 func (c *Checker) claim(s *shard, offset uint64, e *entry) {
-	a := c.unanswered[e.content]
-	switch {
-	case a != nil && a.unknown > 0:
-		a.unknown--
+	switch a, known := c.spendAttempt(e.content); {
+	case a.unknown > 0:
 		e.sent = a.sent
-	case a != nil && a.refused:
+	case a.refused:
 		c.found("P1d", "shard %d offset %d: %v, sent at %v, was refused", s.id, offset, e.content, a.sent)
-	case a != nil:
+	case known:
 		c.found("P1d", "shard %d offset %d: %v, sent at %v with unknown outcome, is there twice", s.id, offset, e.content, a.sent)
 	default:
 		c.found("P1d", "shard %d offset %d: %v of epoch %d, seen at %v, was never sent, or was acked at another position",

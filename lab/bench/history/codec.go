@@ -42,15 +42,39 @@ func (r *Record) encode(b []byte) []byte {
 	return append(b, r.Text...)
 }
 
-// decode fills r from the start of b and returns the rest of b.
-func (r *Record) decode(b []byte) ([]byte, error) {
+// A Head is what can be told of a record without decoding it.
+type Head struct {
+	Op     Op
+	Shard  uint32
+	Reader uint64
+}
+
+// peek returns the head and the size of the record at the start of b.
+func peek(b []byte) (h Head, size int, err error) {
 	if len(b) < 4 {
-		return nil, errGarbled
+		return h, 0, errGarbled
 	}
+	mask := binary.LittleEndian.Uint32(b)
+	if size = 4 + 8*bits.OnesCount32(mask); mask>>numberCount != 0 || len(b) < size {
+		return h, 0, errGarbled
+	}
+	first, members, text, rest := numberAt(b, mask, 0), numberAt(b, mask, 17), numberAt(b, mask, 18), uint64(len(b)-size)
+	if members > rest/8 || text > rest-8*members {
+		return h, 0, errGarbled
+	}
+	return Head{Op(first), uint32(first >> 32), numberAt(b, mask, 2)}, size + int(8*members+text), nil
+}
+
+func numberAt(b []byte, mask uint32, i int) uint64 {
+	if mask&(1<<i) == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(b[4+8*bits.OnesCount32(mask&(1<<i-1)):])
+}
+
+// decode fills r from b, which peek has measured.
+func (r *Record) decode(b []byte) error {
 	mask, b := binary.LittleEndian.Uint32(b), b[4:]
-	if mask>>numberCount != 0 || len(b) < 8*bits.OnesCount32(mask) {
-		return nil, errGarbled
-	}
 	var n [numberCount]uint64
 	for ; mask != 0; mask &= mask - 1 {
 		n[bits.TrailingZeros32(mask)], b = binary.LittleEndian.Uint64(b), b[8:]
@@ -62,9 +86,9 @@ func (r *Record) decode(b []byte) ([]byte, error) {
 		TTL: time.Duration(n[13]), Staleness: time.Duration(n[14]), Held: time.Duration(n[15]), Timeout: time.Duration(n[16]),
 		Unheard: int(n[19]),
 	}
-	members, text := n[17], n[18]
-	if r.Kind > Expired || n[19] > members || members > uint64(len(b))/8 || text > uint64(len(b))-8*members {
-		return nil, errGarbled
+	members := n[17]
+	if r.Kind > Expired || n[19] > members {
+		return errGarbled
 	}
 	if members > 0 {
 		r.Members = make([]uint64, members)
@@ -72,6 +96,6 @@ func (r *Record) decode(b []byte) ([]byte, error) {
 			r.Members[i], b = binary.LittleEndian.Uint64(b), b[8:]
 		}
 	}
-	r.Text = string(b[:text])
-	return b[text:], nil
+	r.Text = string(b)
+	return nil
 }

@@ -32,7 +32,7 @@ func TestRecordsSurviveRecordingAndMerging(t *testing.T) {
 
 	var got [2][]Record
 	last := -Never
-	err := Merge([]io.Reader{&files[0], &files[1]}, func(f Frame) error {
+	err := Merge([]io.Reader{&files[0], &files[1]}, 1<<20, func(f Frame) error {
 		if f.At < last {
 			t.Errorf("time went back from %v to %v", last, f.At)
 		}
@@ -48,7 +48,7 @@ func TestRecordsSurviveRecordingAndMerging(t *testing.T) {
 	}
 
 	for length := range len(whole) {
-		if Merge([]io.Reader{bytes.NewReader(whole[:length])}, func(Frame) error { return nil }) == nil {
+		if Merge([]io.Reader{bytes.NewReader(whole[:length])}, 1<<20, func(Frame) error { return nil }) == nil {
 			t.Fatalf("a history cut to %d of %d bytes passed for whole", length, len(whole))
 		}
 	}

@@ -14,11 +14,7 @@ import (
 
 const (
 	maxFrameBytes = 2 * laneCount * maxLaneBytes
-	// A stream is read up to this far ahead. While a herd of watchers outruns the
-	// checker, the backlog is then here, and not in the heaps of the clients that
-	// are being timed.
-	framesAhead = 1200
-	bytesAhead  = 2 << 30
+	framesAhead   = 1200
 )
 
 // A source is a stream that is being merged.
@@ -27,17 +23,19 @@ type source struct {
 	at     time.Duration
 	frames chan Frame
 	room   *semaphore.Weighted
+	most   int64 // The size of room.
 	err    error // Why frames was closed.
 }
 
 // Merge reads streams as one, and gives its frames to visit until all the
-// streams have ended. It always takes from the stream that is furthest behind.
-func Merge(streams []io.Reader, visit func(Frame) error) error {
+// streams have ended. It always takes from the stream that is furthest behind,
+// and reads each up to bytesAhead ahead.
+func Merge(streams []io.Reader, bytesAhead int64, visit func(Frame) error) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	sources := make([]*source, len(streams))
 	for i, stream := range streams {
-		sources[i] = &source{index: i, at: -Never, frames: make(chan Frame, framesAhead), room: semaphore.NewWeighted(bytesAhead)}
+		sources[i] = &source{index: i, at: -Never, frames: make(chan Frame, framesAhead), room: semaphore.NewWeighted(bytesAhead), most: bytesAhead}
 		go sources[i].readAhead(ctx, stream)
 	}
 	behind := func() *source {
@@ -48,7 +46,7 @@ func Merge(streams []io.Reader, visit func(Frame) error) error {
 		if !ok {
 			return fmt.Errorf("history %d: %w", s.index, s.err)
 		}
-		s.room.Release(frame.weight())
+		s.room.Release(s.weight(frame))
 		s.at = frame.At
 		frame.At = behind().at
 		if err := visit(frame); err != nil {
@@ -61,7 +59,7 @@ func Merge(streams []io.Reader, visit func(Frame) error) error {
 func (s *source) readAhead(ctx context.Context, r io.Reader) {
 	defer close(s.frames)
 	for frame := (Frame{}); frame.At != Never; {
-		if frame, s.err = readFrame(r); s.err != nil || s.room.Acquire(ctx, frame.weight()) != nil {
+		if frame, s.err = readFrame(r); s.err != nil || s.room.Acquire(ctx, s.weight(frame)) != nil {
 			return
 		}
 		select {
@@ -72,7 +70,7 @@ func (s *source) readAhead(ctx context.Context, r io.Reader) {
 	}
 }
 
-func (f Frame) weight() int64 { return int64(min(len(f.records), bytesAhead)) }
+func (s *source) weight(f Frame) int64 { return min(int64(f.Size()), s.most) }
 
 func readFrame(r io.Reader) (Frame, error) {
 	var header [frameHeaderBytes]byte

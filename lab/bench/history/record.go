@@ -71,6 +71,9 @@ const (
 	Thinned
 )
 
+// IsReaders reports whether op is one of those.
+func (op Op) IsReaders() bool { return Attach <= op && op < EventBegan }
+
 // What the bench itself does and measures.
 const (
 	// EventBegan and EventEnded say when, in Got, the workload's event with the

@@ -137,6 +137,15 @@ type Frame struct {
 	records []byte
 }
 
+// NewFrame returns a frame of some records.
+func NewFrame(at time.Duration, records ...Record) Frame {
+	f := Frame{At: at}
+	for i := range records {
+		f.records = records[i].encode(f.records)
+	}
+	return f
+}
+
 // Size returns the bytes that f holds.
 func (f Frame) Size() int { return len(f.records) }
 
@@ -160,13 +169,25 @@ func writeFrame(w io.Writer, at time.Duration, parts ...[]byte) error {
 }
 
 // Each calls visit with each record of the frame. It reuses the Record, but not its Members.
-func (f Frame) Each(visit func(*Record)) (err error) {
+func (f Frame) Each(visit func(*Record)) error {
+	return f.Select(func(Head) bool { return true }, visit)
+}
+
+// Select is Each for the records that are wanted. The others cost little.
+func (f Frame) Select(wanted func(Head) bool, visit func(*Record)) error {
 	var r Record
 	for rest := f.records; len(rest) > 0; {
-		if rest, err = r.decode(rest); err != nil {
+		head, size, err := peek(rest)
+		if err != nil {
 			return err
 		}
-		visit(&r)
+		if wanted(head) {
+			if err := r.decode(rest[:size]); err != nil {
+				return err
+			}
+			visit(&r)
+		}
+		rest = rest[size:]
 	}
 	return nil
 }

@@ -88,8 +88,8 @@ func (s scan) addPage(page *client.Page, took period) {
 	}
 }
 
-// ReadBack reads and records all that the cluster retains. It ignores config.Share.
-func ReadBack(ctx context.Context, config Config) error {
+// ReadBack reads and records all that the cluster retains of one part's shards.
+func ReadBack(ctx context.Context, config Config, part Share) error {
 	shards := config.Plan.Workload.Shards
 	errs := make([]error, readBackShardsAtOnce)
 	var next atomic.Int64
@@ -103,7 +103,9 @@ func ReadBack(ctx context.Context, config Config) error {
 			}
 			defer c.Close()
 			for shard := next.Add(1) - 1; shard < int64(shards) && errs[i] == nil; shard = next.Add(1) - 1 {
-				errs[i] = config.readShard(ctx, c, uint32(shard))
+				if part.has(int(shard)) {
+					errs[i] = config.readShard(ctx, c, uint32(shard))
+				}
 			}
 		})
 	}

@@ -57,7 +57,7 @@ func TestAReadBackClaimsNothingThatItsPageSaysIsRemoved(t *testing.T) {
 		offset uint64
 	}
 	var got []step
-	err = history.Merge([]io.Reader{&stream}, func(f history.Frame) error {
+	err = history.Merge([]io.Reader{&stream}, 1<<20, func(f history.Frame) error {
 		return f.Each(func(r *history.Record) { got = append(got, step{r.Op, r.Offset}) })
 	})
 	if err != nil {
