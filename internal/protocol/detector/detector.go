@@ -46,6 +46,9 @@ type Detector struct {
 	host  *host.Host
 	peers map[shardmap.NodeID]*state
 	own   peer.Heartbeat
+	// listed has the states of the members of the map listedIn, in its order.
+	listed   []*state
+	listedIn *shardmap.Map
 	// partners has those of each node that has been asked about, in the map partnersIn.
 	partners   map[shardmap.NodeID]map[shardmap.NodeID]bool
 	partnersIn *shardmap.Map
@@ -140,6 +143,17 @@ func (d *Detector) state(id shardmap.NodeID) *state {
 		d.peers[id] = s
 	}
 	return s
+}
+
+// states returns each member's, in the map's order. Every turn goes through them, and can't afford a look-up for each.
+func (d *Detector) states() []*state {
+	if d.listedIn != d.host.Map {
+		d.listed, d.listedIn = make([]*state, len(d.host.Map.Members)), d.host.Map
+		for i, member := range d.host.Map.Members {
+			d.listed[i] = d.state(member.ID)
+		}
+	}
+	return d.listed
 }
 
 // Tick looks for nodes that have fallen silent or become slow, and judges them all.

@@ -60,11 +60,11 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 	d.watchedAt = now
 	ownLateness := d.ownLateness(step)
 	shortest := timing.Forever
-	for _, member := range d.host.Map.Members {
-		if member.ID == d.host.ID() {
+	states, self := d.states(), d.state(d.host.ID())
+	for _, s := range states {
+		if s == self {
 			continue
 		}
-		s := d.state(member.ID)
 		s.stream.gap += step
 		// A node that is told that it is far stops its heartbeats, and so can't take back its promise.
 		s.stream.timed = s.stream.timed && d.beatsFast(s)
@@ -79,11 +79,11 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		shortest = min(shortest, s.stream.gap)
 	}
 
-	for _, member := range d.host.Map.Members {
-		s := d.state(member.ID)
+	for i, s := range states {
 		if !s.stream.timed || s.suspected {
 			continue
 		}
+		member := d.host.Map.Members[i]
 		timeout := health.LeastGapTimeout
 		if s.stream.gap >= timeout+s.stream.slack { // Most turns are spared the rest.
 			timeout = d.gapTimeout(member.ID)
@@ -106,8 +106,8 @@ func (d *Detector) ownLateness(step time.Duration) time.Duration {
 		return 0
 	}
 	arrived := 0
-	for _, member := range d.host.Map.Members {
-		if s := d.state(member.ID); s.stream.arrived && s.beat.Brisk {
+	for _, s := range d.states() {
+		if s.stream.arrived && s.beat.Brisk {
 			arrived++
 		}
 	}

@@ -68,7 +68,7 @@ func (s *Store) wouldHoldUpMove(c shardmap.Command) bool {
 // awaitsMove reports whether a vote has just begun to move. A fence waits for that, since
 // it deposes the leader, and the four voters might not be able to elect another.
 func (s *Store) awaitsMove() bool {
-	voters := len(s.log.applied.VoterList())
+	voters := s.log.applied.VoterCount()
 	if voters < shardmap.Voters || voters+len(s.log.pendingPromotions()) == shardmap.Voters {
 		s.movingSince = 0
 		return false

@@ -28,12 +28,9 @@ func (c *Cluster) Successors(s Shard, candidates []shardmap.NodeID) []shardmap.R
 func (c *Cluster) replicas(s Shard, writer *health.Member) []shardmap.Replica {
 	chosen := append(make([]shardmap.Replica, 0, shardmap.Copies), writer.Replica())
 	for len(chosen) < shardmap.Copies {
-		var best candidate
-		for i := range c.Members {
-			next := c.weigh(s, &c.Members[i], chosen)
-			if next.fitness != unfit && (best.fitness == unfit || c.compareFollowers(s, next, best) < 0) {
-				best = next
-			}
+		best, found := c.idealFollower(s, chosen)
+		if !found {
+			best = c.bestFollower(s, chosen)
 		}
 		if best.fitness == unfit || best.fitness == notYet {
 			break
@@ -41,6 +38,40 @@ func (c *Cluster) replicas(s Shard, writer *health.Member) []shardmap.Replica {
 		chosen = append(chosen, best.Replica())
 	}
 	return chosen
+}
+
+// bestFollower weighs every member for the place after those that are chosen.
+func (c *Cluster) bestFollower(s Shard, chosen []shardmap.Replica) (best candidate) {
+	for i := range c.Members {
+		next := c.weigh(s, &c.Members[i], chosen)
+		if next.fitness != unfit && (best.fitness == unfit || c.compareFollowers(s, next, best) < 0) {
+			best = next
+		}
+	}
+	return best
+}
+
+// idealFollower returns the next home, if compareFollowers could prefer nobody to it. That is
+// the rule, and spares each sweep of a large cluster from weighing every member for every shard.
+func (c *Cluster) idealFollower(s Shard, chosen []shardmap.Replica) (_ candidate, found bool) {
+	i := slices.IndexFunc(s.Homes, func(id shardmap.NodeID) bool { return !slices.Contains(chosen, c.Member(id).Replica()) })
+	if i < 0 || i >= shardmap.Copies {
+		return candidate{}, false
+	}
+	home := c.weigh(s, c.Member(s.Homes[i]), chosen)
+	if home.fitness != fit || home.secondSlow || home.State != shardmap.Active || !c.welcomes(s, home.Member) {
+		return candidate{}, false
+	}
+	return home, home.addsZone || !c.hasZoneBeyond(chosen)
+}
+
+// hasZoneBeyond reports whether some member is in a zone that none of the chosen is in.
+func (c *Cluster) hasZoneBeyond(chosen []shardmap.Replica) bool {
+	zones := make([]string, 0, shardmap.Copies)
+	for _, r := range chosen {
+		zones = append(zones, c.Member(r.Node).Zone)
+	}
+	return c.Any(func(m *health.Member) bool { return !slices.Contains(zones, m.Zone) })
 }
 
 // fitness says whether a member may have a place among a shard's followers.
@@ -159,15 +190,17 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 	if order != 0 {
 		return order
 	}
-	welcome := func(m *health.Member) bool {
-		fellBehindAgain := m.Usable && s.follower(m).LeftBehind && s.Open().Reason == shardmap.FollowerLeftBehind
-		return !fellBehindAgain && (s.has(m) || c.hasServed(s, m))
-	}
 	return cmp.Or(
-		prefer(welcome(a.Member), welcome(b.Member)),
+		prefer(c.welcomes(s, a.Member), c.welcomes(s, b.Member)),
 		cmp.Compare(s.HomeRank(a.ID), s.HomeRank(b.ID)),
 		prefer(s.has(a.Member), s.has(b.Member)),
 		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
+}
+
+// welcomes reports whether a member is a replica or has served its probation, and keeps up.
+func (c *Cluster) welcomes(s Shard, m *health.Member) bool {
+	fellBehindAgain := m.Usable && s.follower(m).LeftBehind && s.Open().Reason == shardmap.FollowerLeftBehind
+	return !fellBehindAgain && (s.has(m) || c.hasServed(s, m))
 }
 
 // isLastinglySlow reports whether a member has been slow for long enough to move a copy.

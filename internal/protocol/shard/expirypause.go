@@ -35,7 +35,7 @@ type expiryPause struct {
 // findPauseReason gathers the evidence, and returns the reason to pause that all of the node's shards share, if any.
 func (set *Set) findPauseReason(now time.Duration) api.HoldReason {
 	var written []silence.Shard
-	for s := range set.sweep() {
+	for s := range set.sweep(set.leasing) {
 		if s.registry.Leases != nil {
 			written = append(written, s.registry.Leases)
 		}
@@ -212,7 +212,7 @@ func (set *Set) noteHolds(e *peer.Envelope) {
 // Trouble goes before a hold on a guess, and that before a mere warning.
 func (set *Set) expiryHeld() api.HoldReason {
 	var suspicion, warning api.HoldReason
-	for _, s := range set.shards {
+	for _, s := range set.leasing {
 		if s.registry.Leases == nil {
 			continue
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -98,6 +99,9 @@ func (s *shard) onTimersTaken(taken peer.TimersTaken) {
 
 func (s *shard) takeUpLeases() {
 	s.registry.TakeUpLeases(s.set.tuning.AwayAfter)
+	if i, listed := slices.BinarySearchFunc(s.set.leasing, s, func(a, b *shard) int { return cmp.Compare(a.ID, b.ID) }); !listed {
+		s.set.leasing = slices.Insert(s.set.leasing, i, s)
+	}
 	s.leasesEpoch = s.Epoch()
 	s.writingSince, s.timersDue, s.timersAdopted = s.Epoch(), 0, 0
 	if s.Info().Open().Reason.IsHandover() && s.attested.reason == "" && s.attested.epoch+1 == s.Epoch() {

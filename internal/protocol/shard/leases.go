@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -76,8 +77,9 @@ func (s *shard) tryRenewal(r renewal) {
 
 // sweepLeases accounts for the time since the last sweep, and appends the expiries, marks and revivals that are due.
 func (set *Set) sweepLeases(now time.Duration) {
+	set.leasing = slices.DeleteFunc(set.leasing, func(s *shard) bool { return s.registry.Leases == nil && s.handover == nil })
 	set.expiry.reason = set.findPauseReason(now)
-	for s := range set.sweep() {
+	for s := range set.sweep(set.leasing) {
 		if s.registry.Leases != nil {
 			s.sweepLeases(now)
 		}

@@ -57,9 +57,9 @@ func (s *shard) prefetchLease(q *prefetch.Queue, incarnation uint64) {
 	s.registry.PrefetchLease(q, incarnation)
 }
 
-// sweep yields every shard, with the memory that the slow timers look at.
-func (set *Set) sweep() iter.Seq[*shard] {
-	return prefetch.Each(&set.prefetches, set.shards, func(s *shard, q *prefetch.Queue, _ uint64) {
+// sweep yields some shards, with the memory that the slow timers look at.
+func (set *Set) sweep(shards []*shard) iter.Seq[*shard] {
+	return prefetch.Each(&set.prefetches, shards, func(s *shard, q *prefetch.Queue, _ uint64) {
 		prefetch.Visit(q, s.Shard, func(s *shardlog.Shard, _ *prefetch.Queue, _ uint64) { prefetch.Value(s.Info()) }, 0)
 		s.registry.PrefetchLease(q, 0)
 	})

@@ -76,6 +76,8 @@ type Set struct {
 	// log and shards are nil until the node has a map.
 	log    *shardlog.Log
 	shards []*shard
+	// leasing has, in order, those with lease timers to run or to hand over, and any that had at the last sweep.
+	leasing []*shard
 
 	prefetches prefetch.Queue
 	spare      spareWrite
@@ -169,7 +171,7 @@ func (set *Set) Sweep(now time.Duration) {
 	set.sweepLeases(now)
 	set.outwaitLocks(now)
 	set.balance(now)
-	for s := range set.sweep() {
+	for s := range set.sweep(set.shards) {
 		s.expireCuts(now)
 		s.expireParked(now)
 		s.sweepMachines(now)

@@ -32,6 +32,7 @@ package shardlog
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harborline/tideline/internal/prefetch"
@@ -123,6 +124,9 @@ type Log struct {
 	detector *detector.Detector
 	store    EpochStore
 	shards   []*Shard
+	// own has those of which this node is a home, or a replica under any boot, in order. In
+	// a large cluster they are few, and the timers visit no others. It is replaced, and never modified.
+	own []*Shard
 
 	// dirty has the shards with records to store or send, untold those whose
 	// followers haven't heard the latest commit, and asking those that need a probe.
@@ -207,7 +211,20 @@ func (l *Log) MapChanged() {
 		s.followRebuild()
 		s.followPlan()
 	}
+	l.listOwn()
 	l.logEnded()
+}
+
+func (l *Log) listOwn() {
+	own := make([]*Shard, 0, len(l.own))
+	for _, s := range l.shards {
+		if _, replica := s.Info().Open().On(l.ID()); replica || s.History.IsHome() {
+			own = append(own, s)
+		} else {
+			s.troubleSince = 0
+		}
+	}
+	l.own = own
 }
 
 // Receive handles an envelope's messages for the log.
@@ -293,8 +310,9 @@ func (l *Log) sweep(now time.Duration) {
 	}
 	l.reclaimCheckpoints()
 	budget := checkpointBytesPerSweep
-	first := l.sweeps % len(l.shards) // Starting somewhere new each time shares the checkpoints fairly.
-	for s := range prefetch.Each(&l.prefetches, slices.Concat(l.shards[first:], l.shards[:first]), (*Shard).prefetchSweep) {
+	// Starting somewhere new each time shares the checkpoints fairly.
+	first := sort.Search(len(l.own), func(i int) bool { return int(l.own[i].ID) >= l.sweeps%len(l.shards) })
+	for s := range prefetch.Each(&l.prefetches, slices.Concat(l.own[first:], l.own[:first]), (*Shard).prefetchSweep) {
 		if !s.isReplica {
 			s.copyCheckpointIfDue()
 			continue

@@ -45,7 +45,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
-	for s := range prefetch.Each(&l.prefetches, l.shards, (*Shard).prefetchReview) {
+	for s := range prefetch.Each(&l.prefetches, l.own, (*Shard).prefetchReview) {
 		s.reviewGrant(sweep)
 		if s.recovery != nil || s.isDraining() || s.isAgreeing() {
 			continue

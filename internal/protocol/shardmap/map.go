@@ -210,7 +210,23 @@ func (m *Map) Vacancies() (addrs []string) {
 
 // VoterList returns the members that vote.
 func (m *Map) VoterList() []Member {
-	return slices.DeleteFunc(slices.Clone(m.Members), func(n Member) bool { return !n.Voter })
+	voters := make([]Member, 0, Voters+1)
+	for i := range m.Members {
+		if m.Members[i].Voter {
+			voters = append(voters, m.Members[i])
+		}
+	}
+	return voters
+}
+
+// VoterCount is the length of VoterList, without an allocation.
+func (m *Map) VoterCount() (count int) {
+	for i := range m.Members {
+		if m.Members[i].Voter {
+			count++
+		}
+	}
+	return count
 }
 
 // NextVoter returns the best usable member to make a voter, or 0 if there is
