@@ -274,11 +274,23 @@ func (l *eventLoop) end(err error) {
 
 // status asks the node for its status. Any goroutine may call it.
 func (l *eventLoop) status() (*api.NodeStatus, error) {
-	answer := make(chan *api.NodeStatus, 1)
-	l.inbox.post(func() { answer <- l.node.Status() })
+	return askNode(context.Background(), l, (*node.Node).Status)
+}
+
+// measures is metrics.Source.Measures.
+func (l *eventLoop) measures(ctx context.Context) (*node.Measures, error) {
+	return askNode(ctx, l, (*node.Node).Measures)
+}
+
+// askNode has a turn call a function, and waits for its result.
+func askNode[T any](ctx context.Context, l *eventLoop, ask func(*node.Node) *T) (*T, error) {
+	answer := make(chan *T, 1)
+	l.inbox.post(func() { answer <- ask(l.node) })
 	select {
-	case status := <-answer:
-		return status, nil
+	case result := <-answer:
+		return result, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	case <-l.stopped:
 		return nil, errStopped
 	}

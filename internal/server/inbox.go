@@ -99,6 +99,8 @@ type input struct {
 	queuedAt time.Duration
 	// readAt is when an append was read, if the node takes stamps.
 	readAt time.Duration
+	// offeredAt is when it came to the inbox, unless the node posted it itself. The requests of one round share it.
+	offeredAt time.Duration
 }
 
 // anonymous pays for the requests of sessions that have no tenant. Were they charged to
@@ -154,6 +156,7 @@ func (b *inbox) push(c class, in input) {
 // Callers share a class by the rule of package fairshare. So those who flood the node are
 // refused first, and leave room for those who send little.
 func (b *inbox) offer(c class, in input, size int) bool {
+	in.offeredAt = now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.offerLocked(c, in, size)
@@ -169,9 +172,13 @@ type arrival struct {
 // offerAll is offer for all that a socket thread has read, so that the threads seldom
 // meet at the lock. It returns those that were refused, at the front of the same array.
 func (b *inbox) offerAll(all []arrival) (refused []arrival) {
+	at := now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(all, func(a arrival) bool { return b.offerLocked(a.class, a.input, a.size) })
+	return slices.DeleteFunc(all, func(a arrival) bool {
+		a.offeredAt = at
+		return b.offerLocked(a.class, a.input, a.size)
+	})
 }
 
 func (b *inbox) offerLocked(c class, in input, size int) bool {

@@ -45,7 +45,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 		return func(appends int, shard uint32) { l.poller.Count(&caller, appends, shard) }
 	}
 	service.ClusterVersion = func() api.ClusterVersion { return api.ClusterVersion(l.clusterVersion.Load()) }
-	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})
+	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Measures: l.measures, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})
 	if err != nil {
 		listener.Close()
 		peers.Close(0)

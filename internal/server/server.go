@@ -251,6 +251,8 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Log:    c.Log,
 
 		ClientLag: l.clientLag, WriteLag: l.writeLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
+		LogSlow:   func(message string, attributes ...any) { go c.Log.Info(message, attributes...) },
+		Arrived:   func() time.Duration { return l.inputs.offeredAt },
 		Problems:  c.problems(ctx),
 		TimeOfDay: c.timeOfDay,
 		Archive:   archive,

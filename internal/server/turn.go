@@ -28,8 +28,8 @@ type turnInputs struct {
 	prefetches prefetch.Queue
 	// deferredAt is when the last turn stopped serving clients.
 	deferredAt time.Duration
-	// readAt is that of the input which is being handled, or 0.
-	readAt time.Duration
+	// readAt and offeredAt are those of the input which is being handled, or 0.
+	readAt, offeredAt time.Duration
 
 	spent [classes]struct {
 		inputs int
@@ -54,9 +54,9 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 				prefetchRequests(&t.prefetches, inputs[i:])
 				prefetched = i + inputsPerPrefetch
 			}
-			t.readAt = inputs[i].readAt
+			t.readAt, t.offeredAt = inputs[i].readAt, inputs[i].offeredAt
 			one(&inputs[i])
-			t.readAt = 0
+			t.readAt, t.offeredAt = 0, 0
 			inputs[i] = input{}
 			t.spent[c].inputs++
 			if c != appends || i%appendsPerLook == 0 || i == len(inputs)-1 {

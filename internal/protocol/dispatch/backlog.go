@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -127,6 +128,7 @@ func (s *stream) read(g flow.Grant) {
 	gs.Count(coverage.GroupReread)
 	s.d.shard.log.ReadWhile(s.query(within, g.Bytes), func() bool { return !s.gone() }, func(page record.Page, err error) {
 		g.Done(page.Bytes)
+		gs.Latency.ReadHistory(latency.Group, s.d.group.tenant, s.d.group.name, page.Bytes)
 		s.reading = false
 		s.wake()
 		if !s.gone() && isReplay == s.wantsReplay() && s.wanted().From == within.From {

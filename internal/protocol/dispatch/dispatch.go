@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -46,6 +47,8 @@ type World struct {
 	Version func() api.ClusterVersion
 	// Bulk paces the reads of backlogs.
 	Bulk *flow.Budget
+	// Latency, if set, times the deliveries.
+	Latency *latency.Meter
 	// Window is api.GroupWindow, except in tests.
 	Window int
 	// Subscribe starts a subscription, from now, at the writer of the filter's shard. It may answer before it returns.

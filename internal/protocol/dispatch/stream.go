@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -158,6 +159,9 @@ func (s *stream) sendEvents(to *member) {
 	}
 	if n == 0 {
 		return
+	}
+	if s.Failures == 0 {
+		s.d.groups.Latency.Delivered(latency.Group, s.cached[0].TimeMs)
 	}
 	s.send(to, api.Run_EVENTS, s.Failures, s.uncache(n))
 	if len(s.cached) > 0 || s.unread < s.End {

@@ -22,7 +22,7 @@ const (
 // A Kind is a use of the Budget.
 type Kind uint8
 
-// The kinds of bulk flow. Backups are Reads. The last two are fetched from peers, and the others are sent.
+// The kinds of bulk flow. Backups are Reads. CatchingUp and Repair are fetched from peers, and the others are sent.
 const (
 	Reads Kind = iota
 	Watches
@@ -31,7 +31,14 @@ const (
 	Uploads
 	CatchingUp
 	Repair
+	Kinds
 )
+
+var kindNames = [Kinds]string{
+	Reads: "read", Watches: "watch", Snapshots: "snapshot", Backlogs: "group", Uploads: "archive", CatchingUp: "replica", Repair: "repair",
+}
+
+func (k Kind) String() string { return kindNames[k] }
 
 // A Flow is one tenant's work of one kind. The flows that wait get equal shares of the bytes.
 type Flow struct {
@@ -66,6 +73,7 @@ type Budget struct {
 	queues []*queue
 	// round is what the last queue to be served had been granted. One that begins to wait starts there.
 	round int
+	moved [Kinds]uint64
 }
 
 type balance struct {
@@ -116,6 +124,7 @@ func (g Grant) settle(bytes, work int) {
 	b.spare.sent.Add(bytes)
 	g.queue.granted += max(bytes, work) - g.Bytes
 	g.queue.open--
+	b.moved[g.queue.flow.Kind] += uint64(bytes)
 }
 
 // Ask has start called by Serve, in the flow's turn, with a grant of at most so many bytes.
@@ -151,6 +160,9 @@ func (b *Budget) PageBytes(most int) int {
 
 // Rate returns the bytes a second of all flows together.
 func (b *Budget) Rate() int { return int(min(b.spare.perSecond(), b.leisure.perSecond())) }
+
+// Moved returns the bytes of all pages so far, by kind.
+func (b *Budget) Moved() [Kinds]uint64 { return b.moved }
 
 // Waiting returns how many pages have been asked for and not granted.
 func (b *Budget) Waiting() (asks int) {

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/stamp"
@@ -36,6 +37,8 @@ type Host struct {
 	Count func(coverage.Branch)
 	// Stamps is nil unless somebody times the stages of appends and failovers.
 	Stamps stamp.Sink
+	// Latency times a sample of the requests and deliveries, for the metrics and the log.
+	Latency *latency.Meter
 	// Parallel is as in node.World.
 	Parallel func(items, records int, work func(int, *prefetch.Queue))
 	// Background is as in node.World.

@@ -135,6 +135,10 @@ type World struct {
 	Log     *slog.Logger
 	// Archive is nil if the node has none.
 	Archive history.Archive
+	// Arrived, if set, returns when the input that the node is handling was read, or 0.
+	Arrived func() time.Duration
+	// LogSlow, if set, takes the lines about slow requests. It must not wait, since the log may be on the disk that is slow.
+	LogSlow func(message string, attributes ...any)
 	// ClientLag returns how long a request that has reached this machine may have been
 	// waiting for the node to be given it.
 	ClientLag func() time.Duration

@@ -27,6 +27,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/relay"
@@ -104,6 +105,7 @@ func New(given Config, w World) *Node {
 	n.clock = wallclock.New(n.host, w.TimeOfDay)
 	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
 	n.host.TimeOfDay = n.clock.Now
+	n.host.Latency = latency.New(latency.World{Now: w.Now, TimeOfDay: n.clock.Now, Arrived: w.Arrived, TenantName: n.tenantName, Log: w.LogSlow})
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
@@ -112,8 +114,9 @@ func New(given Config, w World) *Node {
 	n.targets = relay.NewTargets(n.host, n.acceptForwarded, w.Inflow)
 	n.makeRelay(w)
 	n.watches = watch.New(n.host.Count, &n.host.Bulk)
+	n.watches.Latency = n.host.Latency
 	n.groups = dispatch.New(dispatch.World{
-		Now: w.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
+		Now: w.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Latency: n.host.Latency, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
 		Version: func() api.ClusterVersion { return n.host.Map.ClusterVersion() },
 	})
 	n.store = epochstore.New(epochstore.Config{
@@ -348,6 +351,7 @@ func (n *Node) tick(now time.Duration) {
 	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
+		n.host.Latency.Sweep(now)
 		n.groups.Sweep(now)
 		n.shards.SweepLimits(now)
 		n.auth.ExpireTokens(now)

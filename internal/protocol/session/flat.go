@@ -46,6 +46,9 @@ func (s *Session) SendFlat(a flat.Answer, bytes int) {
 		return
 	}
 	s.noteAnswer(api.Code_OK)
+	if !s.traces.IsEmpty() {
+		s.Trace(a.RequestID()).End(api.Code_OK)
+	}
 	a.SetHistory(s.set.host.From.History)
 	if s.exchanges.IsSpaced() {
 		s.exchanges.Sending(a.RequestID(), bytes)

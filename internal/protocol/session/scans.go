@@ -3,6 +3,7 @@ package session
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/latency"
 )
 
 // A read of history is a bulk flow, and one of a few events is not. Only the page tells them apart,
@@ -25,12 +26,14 @@ func (s *Session) PageBytes(m *api.Scan, most int) int {
 
 // EndScanWith is EndScan for a scan that has read so many bytes. It calls answer in their turn,
 // unless the session has closed by then. isLast says that the reader wants no more.
-func (s *Session) EndScanWith(bytes int, isLast bool, answer func()) {
+func (s *Session) EndScanWith(r *api.Request, bytes int, isLast bool, answer func()) {
 	if bytes == 0 || isLast && bytes <= smallRead {
 		s.EndScan()
 		answer()
 		return
 	}
+	s.Trace(r.Id).Enter(latency.Paced)
+	s.set.host.Latency.ReadHistory(latency.Read, s.tenant, r.Scan.Filter.GetName(), bytes)
 	held := min(2*bytes, api.ScanBytes) // The entries take about as much as their records.
 	s.budget.Scans.Give(api.ScanBytes - held)
 	s.set.host.Bulk.Ask(flow.Flow{Kind: flow.Reads, Tenant: s.tenant}, bytes, func(g flow.Grant) {

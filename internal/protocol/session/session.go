@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/exchange"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/relay"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -30,6 +31,7 @@ type Session struct {
 	// index is its place in Set.sessions.
 	index      int
 	closed     bool
+	traces     latency.Pending
 	prefetched prefetch.Once
 	// routed dates the routes that the client has, or is 0 before its Hello. It may have later writers.
 	routed, toldOfWriters stamp
@@ -70,6 +72,7 @@ func (s *Session) Close() {
 	}
 	s.closed = true
 	s.exchanges.Leave()
+	s.traces.Close()
 	s.set.rationing.gate.Withdraw(&s.credits.want)
 	if s.relaying.caller != nil {
 		s.set.toRelay(s.relaying.caller.Close)
@@ -91,9 +94,13 @@ func (s *Session) Close() {
 // IsOpen reports whether an answer can still reach the client.
 func (s *Session) IsOpen() bool { return !s.closed }
 
+// Trace returns what times a request that has yet to be answered, or nil.
+func (s *Session) Trace(id uint64) *latency.Trace { return s.traces.Find(id) }
+
 // Send implements watch.Conn.
 func (s *Session) Send(r *api.Response) {
 	s.noteAnswer(max(r.Code, r.PartEnded)) // One of them is OK.
+	s.Trace(r.Id).End(r.Code)
 	// An answer with id 0 is shared among sessions, and a forwarded one has its target's history.
 	if history := s.set.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
 		r.History = history
@@ -187,6 +194,7 @@ func (s *Session) serve(r *api.Request) {
 			s.Fail(r, api.Code_INVALID, err.Error())
 			return
 		}
+		s.set.host.Latency.Begin(&s.traces, r, s.tenant)
 		if r.Subscribe != nil {
 			s.subscribe(r)
 			return

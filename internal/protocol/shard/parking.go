@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -54,6 +55,7 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 		const overhead = 256
 		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.set.host.Now(), arrived}
 		s.parked = append(s.parked, p)
+		session.Trace(r.Id).Enter(latency.Parked)
 		s.set.parkedBytes += p.bytes
 		if r.Hedge && !s.hasHedges {
 			s.hasHedges, s.set.hedged = true, append(s.set.hedged, s)

@@ -152,7 +152,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			page.Bytes = dropData(answer.Entries)
 		}
 		isLast := page.Next == q.End() || len(page.Entries) >= q.MaxRecords
-		session.EndScanWith(page.Bytes, isLast, func() {
+		session.EndScanWith(r, page.Bytes, isLast, func() {
 			answer.StalenessUs = api.Micros(staleness + host.Padded(now()-began))
 			session.Send(answer)
 		})

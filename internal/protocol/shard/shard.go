@@ -128,6 +128,7 @@ func (s *shard) Changed() {
 
 func (s *shard) handleParked() {
 	for _, p := range s.unpark(len(s.parked)) {
+		p.session.Trace(p.request.Id).Unpark()
 		s.handleSince(p.session, p.request, p.arrived)
 	}
 }

@@ -88,6 +88,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 			answer = s.set.waited.sample(s.set.host.Now, answer)
 		}
 		s.number(w, proposal, v.refusal, answer)
+		session.Trace(r.Id).Numbered(s.Next() - 1)
 	}
 }
 

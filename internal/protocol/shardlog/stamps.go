@@ -8,6 +8,7 @@ import (
 // stampRecords says that some of the open epoch's records have reached a point.
 func (s *Shard) stampRecords(p stamp.Point, from, to record.Offset) {
 	s.log.Stamps.Records(p, s.ID, s.segment.Epoch, from, to)
+	s.log.Latency.Stamp(p, s.ID, from, to)
 }
 
 func (s *Shard) stampStep(p stamp.Point) { s.log.Stamps.Step(p, s.ID, s.segment.Epoch) }

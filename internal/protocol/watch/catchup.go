@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -190,6 +191,7 @@ func (s *Subscription) deliver(p *page) {
 	entries, next, cost := p.from(s)
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
+		s.countPage(entries[0], cost)
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
 		if s.excused != nil {
 			s.excused.Purged = s.purgedAtResync
@@ -202,6 +204,16 @@ func (s *Subscription) deliver(p *page) {
 		s.goLive()
 		s.Mark() // So that the subscriber knows it is current.
 	}
+}
+
+// countPage is for the metrics. A subscriber inside the node is a group's feed, whose deliveries come later.
+func (s *Subscription) countPage(first *api.Entry, bytes int) {
+	meter, op := s.hub.watches.Latency, latency.Group
+	if !s.unbatched {
+		op = latency.CatchUp
+		meter.Delivered(op, first.TimeMs)
+	}
+	meter.ReadHistory(op, s.payer.tenant, s.filter.Name, bytes)
 }
 
 func (s *Subscription) resync(next record.Offset) {

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flat"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -73,6 +74,7 @@ type Subscription struct {
 	batch      []*flat.Entry
 	fewEntries [4]*flat.Entry
 	batchBytes int
+	held       latency.Held
 	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.
 	offered bool
 	sentAt  time.Duration
@@ -211,6 +213,9 @@ func (s *Subscription) offer(e published) {
 	if s.batch == nil {
 		s.batch = s.fewEntries[:0]
 	}
+	if len(s.batch) == 0 && !s.unbatched {
+		s.held = s.hub.watches.Latency.Hold()
+	}
 	s.batch, s.next = append(s.batch, e.Entry), e.Offset+1
 	s.batchBytes += e.cost
 	if s.credit.left -= e.cost; s.credit.left <= 0 || s.conn.Congested() {
@@ -232,6 +237,9 @@ func (s *Subscription) flushTo(next record.Offset) {
 		return
 	}
 	s.announce()
+	if s.held.Sampled() {
+		s.hub.watches.Latency.Sent(s.held, s.batch[0].Record.Fields().Time())
+	}
 	slabs, entries, bytes := &s.hub.watches.Slabs, s.batch, s.batchBytes
 	if s.batchBytes = 0; cap(s.batch) > keptBatch {
 		s.batch = nil

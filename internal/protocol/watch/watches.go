@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -20,8 +21,10 @@ import (
 type Watches struct {
 	// Slabs is for the node's other answers too.
 	Slabs flat.Slabs
-	tally func(coverage.Branch)
-	count int
+	// Latency, if set, times the deliveries.
+	Latency *latency.Meter
+	tally   func(coverage.Branch)
+	count   int
 	// payers has those with a subscription, by tenant. turn counts the calls of Flush.
 	payers map[access.Tenant]*payer
 	turn   uint64

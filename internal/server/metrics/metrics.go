@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/stall"
 	"github.com/harborline/tideline/internal/server/storage"
 )
@@ -28,8 +29,9 @@ const statusTimeout = 5 * time.Second
 
 // A Source is the node that is measured. Any goroutine may call its functions.
 type Source struct {
-	Status func(context.Context) (*api.NodeStatus, error)
-	Disk   func() storage.Stats
+	Status   func(context.Context) (*api.NodeStatus, error)
+	Measures func(context.Context) (*node.Measures, error)
+	Disk     func() storage.Stats
 	// LimitHits is guard.Guard.Hits.
 	LimitHits func() map[string]uint64
 	Stalls    *stall.Log
@@ -57,6 +59,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	status, err := c.Status(ctx)
+	var measures *node.Measures
+	if err == nil {
+		measures, err = c.Measures(ctx)
+	}
 	if err != nil {
 		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
@@ -73,6 +79,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.hotStreams(status)
 	s.groups(status)
 	s.commitWaits(status)
+	s.waits(measures)
 	s.disk(status, c.Disk())
 	s.limits(c.LimitHits())
 	s.stalls(c.Stalls)

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/latency"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/storage"
 )
 
@@ -31,8 +33,11 @@ func TestAWriterCountsWhatItsShardsLack(t *testing.T) {
 	Handler(Source{
 		SocketThreads: func() int { return 2 },
 		Status:        func(context.Context) (*api.NodeStatus, error) { return status, nil },
-		Disk:          func() storage.Stats { return storage.Stats{} },
-		LimitHits:     func() map[string]uint64 { return nil },
+		Measures: func(context.Context) (*node.Measures, error) {
+			return &node.Measures{Latency: new(latency.Histograms)}, nil
+		},
+		Disk:      func() storage.Stats { return storage.Stats{} },
+		LimitHits: func() map[string]uint64 { return nil },
 	}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 
 	for _, want := range []string{
