@@ -39,3 +39,18 @@ Eight nodes now serve 1.6 times what they did, on another set of machines. Twice
 ## The third question
 
 **What is the largest multiple that 25 nodes of 8 cores carry, with direct and with relayed clients, and what does the floor carry on the same machines?** A relayed client has one link whatever the number of nodes, so the model expects it to win here. It takes those 25, and 30 machines of 8 cores for the clients.
+
+**Four times is served with relayed clients, and seconds late. The test network's packets are the limit, also for the floor.** These are single calm runs of 55 s at 0268506d, in this order, and none was checked. The p99 is that of one client machine, in each 2 s of the last 20. The least round trip was 2 ms, and the hosts withheld up to 3 of a machine's 8 cores.
+
+| server | clients | load | acknowledged, a second | p99 | a node's cores | its tunnel's thread | its segments a second, in and out |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tideline | direct | 4 times | about 490,000 of 600,000 | 25 s | 1.2 to 2.8 | 0.66 to 0.99 | 78,000 to 130,000, and 100,000 to 177,000 |
+| Tideline | relayed | 4 times | all | 0.75 to 3.4 s | 1.8 to 2.9 | 0.79 to 0.98 | 67,000 to 102,000, and 109,000 to 201,000 |
+| Tideline | relayed | 7 times | 400,000 to 780,000 of 1,050,000 | over 30 s | 2.1 to 3.0 | 0.68 to 0.99 | 66,000 to 100,000, and 133,000 to 212,000 |
+| Tideline | relayed | 2 times | all | 170 to 220 ms | 1.4 to 1.9 | 0.71 to 0.82 | 66,000 to 86,000, and 91,000 to 123,000 |
+| the floor, without TLS | thin, direct | 4 times | about 540,000 of 600,000 | 11 s to over 30 | 0.6 to 1.1 | 0.58 to 1.0 | 71,000 to 130,000, and 82,000 to 155,000 |
+
+- A tunnel has one thread, which is full at about 250,000 segments a second in and out together. Three of a machine's 8 cores were idle meanwhile.
+- A relayed client sent 300 segments a second at twice the load, 225 at four times, and 128 with the spacing at its limit of 100 ms. The spacing should have left it about 25.
+- The balancer did give the hottest stream's shard a node with only six others.
+- Two more runs gave no figures. Two of the floor's servers ended at seven times the load, for a cause that we didn't look for, and one cluster was founded before all its nodes had started.
