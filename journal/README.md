@@ -117,6 +117,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [The packages renew in batches, beside a twin](package-renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
+- [xDS inside the node](xds.md)
 
 ## Watches, groups and timers
 
@@ -181,10 +182,6 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [The manual says what a user needs, and points to the rest](the-manual.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
-
-## Other decisions
-
-- [xDS inside the node](xds.md)
 
 ## Superseded
 

@@ -32,7 +32,7 @@ var areas = []struct{ heading, names string }{
 	{"Disaster recovery", `confirming-a-recovery doubt-after-a-loss moving-disks notices-of-histories one-history-serves
 		rebuilding-the-epoch-store recovering-by-command standby`},
 	{"Leases, locks and discovery", `doubt fences instance-health large-services locks-are-queues names-in-dns
-		package-renewals renewing-in-batches stopping-a-locks-command`},
+		package-renewals renewing-in-batches stopping-a-locks-command xds`},
 	{"Watches, groups and timers", `acknowledged-batches consumer-groups group-recaps herd long-tasks prefix-subscriptions
 		timers who-serves-watches`},
 	{"Clients and APIs", `behind-a-load-balancer forwarding gateway grpc-batches grpc-standby idempotency-keys
