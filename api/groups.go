@@ -98,6 +98,9 @@ func (l *GroupLag) Add(other *GroupLag) {
 	l.Streams += other.Streams
 	l.UnreadRecords += other.UnreadRecords
 	l.FailingStreams += other.FailingStreams
+	l.RunningStreams += other.RunningStreams
+	l.WaitingStreams += other.WaitingStreams
+	l.WaitingMs, l.RunningMs = max(l.WaitingMs, other.WaitingMs), max(l.RunningMs, other.RunningMs)
 	l.Parked += other.Parked
 	l.Gaps += other.Gaps
 	l.FullWindows += other.FullWindows

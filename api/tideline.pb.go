@@ -6241,8 +6241,17 @@ type GroupLag struct {
 	// How often events may have been gone before the group got to them.
 	Gaps uint64 `protobuf:"varint,7,opt,name=gaps,proto3" json:"gaps,omitempty"`
 	// Shards whose window of streams is full, and shards that have no room to save progress.
-	FullWindows   uint32 `protobuf:"varint,8,opt,name=full_windows,json=fullWindows,proto3" json:"full_windows,omitempty"`
-	FullShards    uint32 `protobuf:"varint,9,opt,name=full_shards,json=fullShards,proto3" json:"full_shards,omitempty"`
+	FullWindows uint32 `protobuf:"varint,8,opt,name=full_windows,json=fullWindows,proto3" json:"full_windows,omitempty"`
+	FullShards  uint32 `protobuf:"varint,9,opt,name=full_shards,json=fullShards,proto3" json:"full_shards,omitempty"`
+	// Streams whose next event a handler has, and those that a member with a free slot could begin. A failing
+	// stream is not waiting. Their sum is how many slots the group could use. Nodes of 0.4.0 count neither, nor the times.
+	RunningStreams uint64 `protobuf:"varint,10,opt,name=running_streams,json=runningStreams,proto3" json:"running_streams,omitempty"`
+	WaitingStreams uint64 `protobuf:"varint,11,opt,name=waiting_streams,json=waitingStreams,proto3" json:"waiting_streams,omitempty"`
+	// The longest that an event waits to be handled, or fails. The time of a handler that is still running is left
+	// out, also for the events behind it. So this stays low during a long task, and rises when the group is behind.
+	WaitingMs uint64 `protobuf:"varint,12,opt,name=waiting_ms,json=waitingMs,proto3" json:"waiting_ms,omitempty"`
+	// The longest that a handler has had its event, or that the shard's present writer knows of.
+	RunningMs     uint64 `protobuf:"varint,13,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6336,6 +6345,34 @@ func (x *GroupLag) GetFullWindows() uint32 {
 func (x *GroupLag) GetFullShards() uint32 {
 	if x != nil {
 		return x.FullShards
+	}
+	return 0
+}
+
+func (x *GroupLag) GetRunningStreams() uint64 {
+	if x != nil {
+		return x.RunningStreams
+	}
+	return 0
+}
+
+func (x *GroupLag) GetWaitingStreams() uint64 {
+	if x != nil {
+		return x.WaitingStreams
+	}
+	return 0
+}
+
+func (x *GroupLag) GetWaitingMs() uint64 {
+	if x != nil {
+		return x.WaitingMs
+	}
+	return 0
+}
+
+func (x *GroupLag) GetRunningMs() uint64 {
+	if x != nil {
+		return x.RunningMs
 	}
 	return 0
 }
@@ -9464,7 +9501,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"park_after\x18\x03 \x01(\rR\tparkAfter\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\tR\amembers\x12'\n" +
-	"\x03lag\x18\x05 \x01(\v2\x15.tideline.v1.GroupLagR\x03lag\"\x99\x02\n" +
+	"\x03lag\x18\x05 \x01(\v2\x15.tideline.v1.GroupLagR\x03lag\"\xa9\x03\n" +
 	"\bGroupLag\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06events\x12\x18\n" +
 	"\astreams\x18\x02 \x01(\x04R\astreams\x12%\n" +
@@ -9475,7 +9512,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04gaps\x18\a \x01(\x04R\x04gaps\x12!\n" +
 	"\ffull_windows\x18\b \x01(\rR\vfullWindows\x12\x1f\n" +
 	"\vfull_shards\x18\t \x01(\rR\n" +
-	"fullShards\"\x85\x01\n" +
+	"fullShards\x12'\n" +
+	"\x0frunning_streams\x18\n" +
+	" \x01(\x04R\x0erunningStreams\x12'\n" +
+	"\x0fwaiting_streams\x18\v \x01(\x04R\x0ewaitingStreams\x12\x1d\n" +
+	"\n" +
+	"waiting_ms\x18\f \x01(\x04R\twaitingMs\x12\x1d\n" +
+	"\n" +
+	"running_ms\x18\r \x01(\x04R\trunningMs\"\x85\x01\n" +
 	"\vParkedEvent\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +

@@ -6403,6 +6403,26 @@ func (m *GroupLag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunningMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.WaitingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingMs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.WaitingStreams != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingStreams))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RunningStreams != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningStreams))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FullShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FullShards))
 		i--
@@ -10372,6 +10392,18 @@ func (m *GroupLag) SizeVT() (n int) {
 	}
 	if m.FullShards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FullShards))
+	}
+	if m.RunningStreams != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningStreams))
+	}
+	if m.WaitingStreams != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitingStreams))
+	}
+	if m.WaitingMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitingMs))
+	}
+	if m.RunningMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26924,6 +26956,82 @@ func (m *GroupLag) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FullShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningStreams", wireType)
+			}
+			m.RunningStreams = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningStreams |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingStreams", wireType)
+			}
+			m.WaitingStreams = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingStreams |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingMs", wireType)
+			}
+			m.WaitingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningMs", wireType)
+			}
+			m.RunningMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -46474,6 +46582,82 @@ func (m *GroupLag) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FullShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningStreams", wireType)
+			}
+			m.RunningStreams = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningStreams |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingStreams", wireType)
+			}
+			m.WaitingStreams = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingStreams |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingMs", wireType)
+			}
+			m.WaitingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningMs", wireType)
+			}
+			m.RunningMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -181,12 +181,20 @@ groups:
         annotations:
           summary: "Appends to the namespace {{ $labels.prefix }} are refused for its quota or its rate."
 
+      # A node of 0.4.0 has only the second metric, which counts running tasks too.
       - alert: TidelineGroupLagging
-        expr: max by (job, group) (tideline_group_lag_seconds) > 600
+        expr: max by (job, group) (tideline_group_waiting_seconds or tideline_group_lag_seconds) > 600
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The group {{ $labels.group }} is over ten minutes behind. `tideline groups` shows its members and failures."
+          summary: "The group {{ $labels.group }} is over ten minutes behind. `tideline group pending` shows what waits or fails."
+
+      # A member keeps its streams for as long as it lives, even if a handler hangs. Set this above your longest task.
+      - alert: TidelineGroupHandlerStuck
+        expr: max by (job, group) (tideline_group_running_seconds) > 3 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A handler of the group {{ $labels.group }} has had one event for three hours. `tideline group pending` names its member."
 
       - alert: TidelineGroupMissedEvents
         expr: sum by (job, group) (tideline_group_gaps) > max_over_time(sum by (job, group) (tideline_group_gaps)[10m:1m] offset 30m)

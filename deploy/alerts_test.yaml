@@ -164,3 +164,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tideline, prefix: orders/*}
             exp_annotations: {summary: "The namespace orders/* has used over 90% of its quota, beyond which its appends are refused."}
+
+  - name: a long task is no lag, but a long wait is, and so is a handler that never ends
+    interval: 1m
+    input_series:
+      - {series: 'tideline_group_lag_seconds{job="tideline", instance="a", group="long"}', values: 0+60x200}
+      - {series: 'tideline_group_running_seconds{job="tideline", instance="a", group="long"}', values: 0+60x200}
+      - {series: 'tideline_group_waiting_seconds{job="tideline", instance="a", group="long"}', values: 0x200}
+      - {series: 'tideline_group_lag_seconds{job="tideline", instance="a", group="behind"}', values: 0+60x200}
+      - {series: 'tideline_group_waiting_seconds{job="tideline", instance="a", group="behind"}', values: 0+60x200}
+      - {series: 'tideline_group_lag_seconds{job="tideline", instance="old", group="unsplit"}', values: 0+60x200}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: TidelineGroupHandlerStuck, exp_alerts: []}
+      - eval_time: 60m
+        alertname: TidelineGroupLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, group: behind}
+            exp_annotations: {summary: "The group behind is over ten minutes behind. `tideline group pending` shows what waits or fails."}
+          - exp_labels: {severity: warning, job: tideline, group: unsplit}
+            exp_annotations: {summary: "The group unsplit is over ten minutes behind. `tideline group pending` shows what waits or fails."}
+      - eval_time: 190m
+        alertname: TidelineGroupHandlerStuck
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, group: long}
+            exp_annotations: {summary: "A handler of the group long has had one event for three hours. `tideline group pending` names its member."}

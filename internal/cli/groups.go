@@ -21,8 +21,9 @@ func newGroupsCommand() *cobra.Command {
 		Long: `Show every consumer group, or one with the names of its members.
 
 LAG counts the events that have not been acknowledged, and OLDEST is the age of the oldest
-at most. A + means that the group has yet to look at some records. FAILING counts the
-streams whose next event has failed. See also tideline consume and tideline group.`,
+at most. A + means that the group has yet to look at some records. RUNNING counts the
+streams that a handler has, WAITING those that wait for one, and FAILING those whose next
+event has failed. tideline group pending lists them. See also tideline consume.`,
 		Args: arguments(0, 1),
 	}, func(ctx context.Context, in invocation) error {
 		if len(in.args) == 1 {
@@ -45,25 +46,30 @@ streams whose next event has failed. See also tideline consume and tideline grou
 
 // groupLine is a client.GroupStatus in JSON.
 type groupLine struct {
-	Group       string   `json:"group"`
-	Streams     string   `json:"streams"`
-	ParkAfter   int      `json:"park_after"`
-	Members     []string `json:"members"`
-	Lag         uint64   `json:"lag"`
-	LagMillis   int64    `json:"lag_ms"`
-	LagStreams  uint64   `json:"lagging_streams"`
-	Unread      uint64   `json:"unread_records"`
-	Failing     uint64   `json:"failing_streams"`
-	Parked      uint64   `json:"parked"`
-	Gaps        uint64   `json:"gaps"`
-	FullWindows uint32   `json:"full_windows"`
-	FullShards  uint32   `json:"full_shards"`
+	Group         string   `json:"group"`
+	Streams       string   `json:"streams"`
+	ParkAfter     int      `json:"park_after"`
+	Members       []string `json:"members"`
+	Lag           uint64   `json:"lag"`
+	LagMillis     int64    `json:"lag_ms"`
+	LagStreams    uint64   `json:"lagging_streams"`
+	Unread        uint64   `json:"unread_records"`
+	Running       uint64   `json:"running_streams"`
+	RunningMillis uint64   `json:"running_ms"`
+	Waiting       uint64   `json:"waiting_streams"`
+	WaitingMillis uint64   `json:"waiting_ms"`
+	Failing       uint64   `json:"failing_streams"`
+	Parked        uint64   `json:"parked"`
+	Gaps          uint64   `json:"gaps"`
+	FullWindows   uint32   `json:"full_windows"`
+	FullShards    uint32   `json:"full_shards"`
 }
 
 func lineOfGroup(g client.GroupStatus) groupLine {
 	lag := g.Lag
 	line := groupLine{
 		Group: g.Name, Streams: g.Streams, ParkAfter: g.ParkAfter, Members: []string{}, Lag: lag.Events, LagStreams: lag.Streams,
+		Running: lag.RunningStreams, RunningMillis: lag.RunningMs, Waiting: lag.WaitingStreams, WaitingMillis: lag.WaitingMs,
 		Unread: lag.UnreadRecords, Failing: lag.FailingStreams, Parked: lag.Parked, Gaps: lag.Gaps, FullWindows: lag.FullWindows, FullShards: lag.FullShards,
 	}
 	line.LagMillis = lag.Age(time.Now()).Milliseconds()
@@ -78,14 +84,14 @@ func (g groupLine) describeLag() string {
 }
 
 func printGroups(out *output, groups []client.GroupStatus, withMembers bool) (err error) {
-	rows, members := [][]any{{"GROUP", "STREAMS", "MEMBERS", "LAG", "OLDEST", "FAILING", "PARKED"}}, ""
+	rows, members := [][]any{{"GROUP", "STREAMS", "MEMBERS", "LAG", "OLDEST", "RUNNING", "WAITING", "FAILING", "PARKED"}}, ""
 	for _, g := range groups {
 		line := lineOfGroup(g)
 		if out.json {
 			err = errors.Join(err, out.object(line))
 			continue
 		}
-		rows = append(rows, []any{g.Name, g.Streams + "*", len(g.Members), line.describeLag(), time.Duration(line.LagMillis) * time.Millisecond, line.Failing, line.Parked})
+		rows = append(rows, []any{g.Name, g.Streams + "*", len(g.Members), line.describeLag(), time.Duration(line.LagMillis) * time.Millisecond, line.Running, line.Waiting, line.Failing, line.Parked})
 		members = strings.Join(line.Members, "\n")
 		warnOfGroup(out, g.Name, g.Lag)
 	}

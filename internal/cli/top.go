@@ -179,9 +179,9 @@ func (t *topCommand) print(out *output, round topRound, redraw bool) error {
 		namespaces = append(namespaces, []any{n.Prefix + "*", number(n.Events), humanize.Bytes(uint64(n.Bytes)), number(n.Refused),
 			describeRate(n.whole), describeUse(n.whole), describeQuota(n.whole), plot("namespace", n.Prefix, n.Events)})
 	}
-	groups := [][]any{{"GROUP", "MEMBERS", "LAG", "OLDEST", "FAILING", "PARKED", "LAG LATELY"}}
+	groups := [][]any{{"GROUP", "MEMBERS", "LAG", "OLDEST", "RUNNING", "WAITING", "FAILING", "PARKED", "LAG LATELY"}}
 	for _, g := range round.Groups {
-		groups = append(groups, []any{g.Group, g.Members, g.describeLag(), time.Duration(g.LagMillis) * time.Millisecond, g.Failing, g.Parked,
+		groups = append(groups, []any{g.Group, g.Members, g.describeLag(), time.Duration(g.LagMillis) * time.Millisecond, g.Running, g.Waiting, g.Failing, g.Parked,
 			plot("group", g.Group, float64(g.Lag))})
 	}
 

@@ -95,6 +95,7 @@ func (s *stream) noteState(kind api.RunAck_Kind) {
 		s.wake()
 	case api.RunAck_STARTED:
 		s.run.waits = false
+		s.beganAt = s.d.groups.flushedAt
 		s.stopMoving()
 	case api.RunAck_TRYING:
 		s.proceed()

@@ -41,8 +41,10 @@ const TooManyUnknownGroups = "the node is looking for too many groups"
 
 // World is what the package needs of its node.
 type World struct {
-	Now   func() time.Duration
-	Count func(coverage.Branch)
+	Now func() time.Duration
+	// TimeOfDay is by the clocks that give events their times.
+	TimeOfDay func() time.Time
+	Count     func(coverage.Branch)
 	// Version returns the cluster's.
 	Version func() api.ClusterVersion
 	// Bulk paces the reads of backlogs.
@@ -73,6 +75,8 @@ type Groups struct {
 	// unknown charges those without a definition to the tenants that have asked for them.
 	unknown fairshare.Account
 
+	// flushedAt is the time of the last Flush, which spares each event a look at the clock.
+	flushedAt time.Duration
 	// These have work for the next Flush.
 	news  []*follower
 	begun []*group
@@ -157,6 +161,7 @@ func (gs *Groups) MapChanged() {
 
 // Flush acts on all that has happened in a turn. It returns when it has more to do, or 0.
 func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
+	gs.flushedAt = now
 	for len(gs.news) > 0 {
 		shift(&gs.news).digest()
 	}

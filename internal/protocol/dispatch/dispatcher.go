@@ -286,9 +286,10 @@ func (d *dispatcher) lag() *api.GroupLag {
 // countLag changes nothing, so it may leave events as unread records.
 func (d *dispatcher) countLag() *api.GroupLag {
 	lag := &api.GroupLag{UnreadRecords: d.shard.recordsFrom(d.scanned), Gaps: d.gaps}
-	for s := range d.backlogs {
-		if s.Count > 0 {
-			lag.Add(&api.GroupLag{Events: s.Count, Streams: 1, OldestMs: s.TimeMs, FailingStreams: uint64(min(s.Failures, 1))})
+	now := d.groups.TimeOfDay()
+	for b, s := range d.backlogs {
+		if b.Count > 0 {
+			d.addLag(lag, b, s, now)
 		}
 	}
 	for key := range d.progress().Parked {

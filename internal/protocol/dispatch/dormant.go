@@ -68,15 +68,15 @@ func (d *dispatcher) loadExpired() {
 	}
 }
 
-// backlogs yields those of the streams, and the dormant ones.
-func (d *dispatcher) backlogs(yield func(groups.Backlog) bool) {
+// backlogs yields those of the streams, and the dormant ones, whose stream is nil.
+func (d *dispatcher) backlogs(yield func(groups.Backlog, *stream) bool) {
 	for _, s := range d.list {
-		if !yield(s.Backlog) {
+		if !yield(s.Backlog, s) {
 			return
 		}
 	}
 	for _, name := range d.dormant {
-		if !yield(d.progress().Backlogs[name]) {
+		if !yield(d.progress().Backlogs[name], nil) {
 			return
 		}
 	}

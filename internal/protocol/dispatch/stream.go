@@ -34,6 +34,8 @@ type stream struct {
 	owner, holder *member
 	ownerAt       uint64
 	run           run
+	// beganAt is about when the holder began the first event. It is only for the lag.
+	beganAt time.Duration
 
 	// cached has events in memory, which cost cachedBytes. The first copied of them share no memory with the log.
 	cached              []*api.Entry
@@ -172,6 +174,9 @@ func (s *stream) sendEvents(to *member) {
 // send begins a run if there is none.
 func (s *stream) send(to *member, kind api.Run_Kind, failures uint32, entries []*api.Entry) {
 	gs, m := s.d.groups, s.d.newRun(kind)
+	if s.holder != to {
+		s.beganAt = gs.flushedAt
+	}
 	if m.First = s.run.id == 0; m.First {
 		gs.lastRun++
 		s.holder, s.run, to.seat.runs[gs.lastRun] = to, run{id: gs.lastRun, seat: to.seat, kind: kind}, s
@@ -226,6 +231,7 @@ func (s *stream) handled(n int) {
 		s.run.bytes -= e.cost
 	}
 	s.run.sent, s.d.unsaved = s.run.sent[n:], true
+	s.beganAt = s.d.groups.flushedAt
 	if s.ration > 0 {
 		s.ration += n
 	}

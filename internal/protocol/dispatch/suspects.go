@@ -54,6 +54,7 @@ func (s *stream) proceed() {
 		return
 	}
 	s.begun, s.suspect, s.isReplay = true, s.run.sent[0], s.run.kind != api.Run_EVENTS
+	s.beganAt = s.d.groups.flushedAt
 	answer := s.d.newRun(api.Run_PROCEED)
 	answer.Id = s.run.id
 	s.run.seat.send(answer, nil)

@@ -168,7 +168,7 @@ func TestRequestsWithoutAnAnswerAreBoundedAndDropped(t *testing.T) {
 		t.Errorf("%d are left after a session has closed", len(w.open))
 	}
 	w.Sweep(w.now + timing.LongestTrace + 1)
-	if len(w.open)+len(w.uncommitted[3]) > 0 || !sessions[1].IsEmpty() || *w.Histograms() != (Histograms{}) {
+	if len(w.open)+len(w.uncommitted) > 0 || !sessions[1].IsEmpty() || *w.Histograms() != (Histograms{}) {
 		t.Errorf("%d are left, or some were counted", len(w.open))
 	}
 }

@@ -28,8 +28,6 @@ type Trace struct {
 	// stage began at since. first is the one in which a shard begins to serve it.
 	stage, first Stage
 	since        time.Duration
-	// offset is that of a write's last record, while it is in traces.uncommitted.
-	offset record.Offset
 }
 
 // A request is what the log says of one.
@@ -46,8 +44,14 @@ type request struct {
 
 type traces struct {
 	open, free []*Trace
-	// uncommitted has, by shard, the writes that are numbered and not yet committed.
-	uncommitted [][]*Trace
+	// uncommitted has the writes that are numbered and not yet committed. As a rule they are too few to index.
+	uncommitted []numbered
+}
+
+type numbered struct {
+	shard record.ShardID
+	last  record.Offset
+	trace *Trace
 }
 
 // Pending has the traces of one session. It must not be copied.
@@ -131,32 +135,27 @@ func (t *Trace) Unpark() {
 
 // Numbered says that a write's records end at an offset. Their stamps take it through its next stages.
 func (t *Trace) Numbered(last record.Offset) {
-	if t == nil || t.stage != Admission {
-		return
+	if t != nil && t.stage == Admission {
+		t.Enter(Disk)
+		t.meter.uncommitted = append(t.meter.uncommitted, numbered{t.shard, last, t})
 	}
-	t.Enter(Disk)
-	m := t.meter
-	for len(m.uncommitted) <= int(t.shard) {
-		m.uncommitted = append(m.uncommitted, nil)
-	}
-	t.offset, m.uncommitted[t.shard] = last, append(m.uncommitted[t.shard], t)
 }
 
 // Stamp says that a shard's records from one offset to just below another have reached a point.
 func (m *Meter) Stamp(p stamp.Point, shard record.ShardID, from, to record.Offset) {
-	if m == nil || p < stamp.SyncSeen || int(shard) >= len(m.uncommitted) || len(m.uncommitted[shard]) == 0 {
+	if m == nil || p < stamp.SyncSeen {
 		return
 	}
-	m.uncommitted[shard] = slices.DeleteFunc(m.uncommitted[shard], func(t *Trace) (committed bool) {
-		switch {
-		case t.offset < from || t.offset >= to:
+	for i := len(m.uncommitted) - 1; i >= 0; i-- {
+		switch w := &m.uncommitted[i]; {
+		case w.shard != shard || w.last < from || w.last >= to:
 		case p == stamp.SyncSeen:
-			t.Enter(Replication)
+			w.trace.Enter(Replication)
 		default:
-			t.Enter(Apply)
+			w.trace.Enter(Apply)
+			m.uncommitted = slices.Delete(m.uncommitted, i, i+1)
 		}
-		return t.stage == Apply
-	})
+	}
 }
 
 // End counts a request that is being answered.
@@ -195,9 +194,7 @@ func (t *Trace) release() {
 	}
 	*link = t.older
 	t.pending.count--
-	if int(t.shard) < len(m.uncommitted) {
-		m.uncommitted[t.shard] = slices.DeleteFunc(m.uncommitted[t.shard], func(other *Trace) bool { return other == t })
-	}
+	m.uncommitted = slices.DeleteFunc(m.uncommitted, func(w numbered) bool { return w.trace == t })
 	last := m.open[len(m.open)-1]
 	m.open[t.index], last.index = last, t.index
 	m.open, m.free = m.open[:len(m.open)-1], append(m.free, t)

@@ -116,7 +116,7 @@ func New(given Config, w World) *Node {
 	n.watches = watch.New(n.host.Count, &n.host.Bulk)
 	n.watches.Latency = n.host.Latency
 	n.groups = dispatch.New(dispatch.World{
-		Now: w.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Latency: n.host.Latency, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
+		Now: w.Now, TimeOfDay: n.clock.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Latency: n.host.Latency, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
 		Version: func() api.ClusterVersion { return n.host.Map.ClusterVersion() },
 	})
 	n.store = epochstore.New(epochstore.Config{

@@ -61,3 +61,51 @@ func TestARecoveryIsOneGap(t *testing.T) {
 		})
 	}
 }
+
+// beginTasks has one member with so many slots, whose every event takes a while.
+func beginTasks(t *testing.T, slots int, each time.Duration) *groupStory {
+	s := beginGroup(t, sim.Config{}, 0, 0)
+	k := s.NewClient().NewConsumer(s.group)
+	k.Concurrency, k.MaxBatch, k.Handle, s.members = slots, 1, takes(each), append(s.members, k)
+	k.Start()
+	s.Run(time.Second)
+	return s
+}
+
+// expectSplit takes the times in whole seconds.
+func (s *groupStory) expectSplit(running, waiting, runningFor, waitingFor uint64) {
+	s.t.Helper()
+	lag := s.producer.Lag(s.group)
+	got := []uint64{lag.RunningStreams, lag.WaitingStreams, (lag.RunningMs + 500) / 1000, (lag.WaitingMs + 500) / 1000}
+	s.expect(slices.Equal(got, []uint64{running, waiting, runningFor, waitingFor}), "the lag is %v", lag)
+}
+
+func TestALongTaskRunsAndOnlyThoseWithoutASlotWait(t *testing.T) {
+	s := beginTasks(t, 2, 20*time.Second)
+	s.producer.Append(job(0), "task", "signal").Must()
+	s.producer.Append(job(1), "task").Must()
+	s.Run(5 * time.Second)
+	s.expectSplit(2, 0, 5, 0)
+
+	s.producer.Append(job(2), "task").Must()
+	s.Run(10 * time.Second)
+	s.expectSplit(2, 1, 15, 10)
+
+	s.Run(8 * time.Second) // What has waited is now running.
+	s.expectSplit(2, 0, 3, 0)
+}
+
+func TestAStreamThatIsAlwaysRunningCanStillBeBehind(t *testing.T) {
+	s := beginTasks(t, 1, 5*time.Second)
+	s.producer.Append(job(0), slices.Repeat([]string{"task"}, 10)...).Must()
+	s.Run(22 * time.Second)
+	s.expectSplit(1, 0, 2, 20)
+}
+
+func TestAFailingEventCountsItsWholeWaitButWantsNoSlot(t *testing.T) {
+	s := beginTasks(t, 1, 0)
+	s.members[0].Handle, s.members[0].RetryAfter = failsOnPoison, time.Minute
+	s.producer.Append(job(0), "poison").Must()
+	s.Run(10 * time.Second)
+	s.expectSplit(0, 0, 0, 10)
+}
