@@ -211,6 +211,9 @@ func (a *admitted) run() {
 
 // admit validates an append, waits until there is room for it, and copies it.
 func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, events [][]byte) (*admitted, error) {
+	if o.IdempotencyKey == "" {
+		o.Headers = c.config.Tracing.headers(ctx, o.Headers)
+	}
 	call := request.Append{
 		Stream: stream, IfLast: (*string)(o.IfLast), IdempotencyKey: o.IdempotencyKey, Mark: o.Mark.contents(),
 		Fence: request.Fence(o.Fence), Headers: o.Headers, Time: o.Time,

@@ -67,6 +67,8 @@ type Config struct {
 	// Logger is told when a connection fails or is in doubt, and when requests go through
 	// another node. It is called under the client's lock. The default logs nothing.
 	Logger *slog.Logger
+	// Tracing carries traces in events' headers. By default none is carried.
+	Tracing Tracing
 
 	// dialer is the default of Dial.
 	dialer netdial.Dialer

@@ -28,6 +28,7 @@ import (
 // is not handling, waits for handle, and returns nil. It fails with ErrConflict if the group is reset or deleted.
 func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOptions, handle func(context.Context, Event) error) error {
 	o.Concurrency = max(cmp.Or(o.Concurrency, defaultConcurrency), 1)
+	handle = c.config.Tracing.wrap(handle)
 	return c.ConsumeBatches(ctx, group, streams, o, func(ctx context.Context, m *Member) error { return m.serve(ctx, o, handle) })
 }
 

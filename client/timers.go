@@ -52,7 +52,7 @@ func (c *Client) SetTimerAfter(ctx context.Context, stream, id string, delay tim
 }
 
 func (c *Client) setTimer(ctx context.Context, stream string, t *api.TimerChange, o TimerOptions) (Ack, error) {
-	t.Headers = api.EncodeHeaders(o.Headers)
+	t.Headers = api.EncodeHeaders(c.config.Tracing.headers(ctx, o.Headers))
 	if err := t.CheckSet(); err != nil {
 		return Ack{}, refused(invalid("%v", err))
 	}

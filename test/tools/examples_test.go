@@ -3,10 +3,12 @@
 package tools
 
 import (
+	"encoding/json"
 	"net"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -49,4 +51,29 @@ func TestGoExampleRepeatsNoStepWhenTheFirstAreTrimmed(t *testing.T) {
 	_, err := c.client.TrimStream(t.Context(), "executions/18", c.append("executions/18", "done at another worker").Cursor())
 	check(t, err)
 	await(t, start(t, "curl", "-sSN", "-X", "POST", listen+"/executions/18").output, "aged out")
+}
+
+func TestGoExampleHasOneTraceFromAnAppendToItsHandler(t *testing.T) {
+	t.Parallel()
+	bin := t.TempDir()
+	run(t, "go", "build", "-o", bin, "./examples/go/tracing")
+	type reference struct{ TraceID, SpanID string }
+	self, parent := map[string]reference{}, map[string]reference{}
+	output := run(t, filepath.Join(bin, "tracing"), "-addr", startCluster(t).addr)
+	for line := range strings.Lines(output) {
+		var span struct {
+			Name                string
+			SpanContext, Parent reference
+		}
+		if json.Unmarshal([]byte(line), &span) == nil { // The rest is the client's log.
+			self[span.Name], parent[span.Name] = span.SpanContext, span.Parent
+		}
+	}
+	if len(self) != 3 || parent["handle"] != self["place order"] || parent["charge card"] != self["handle"] {
+		t.Errorf("the spans are:\n%s", output)
+	}
+
+	if imports := run(t, "go", "list", "-deps", "./client"); strings.Contains(imports, "opentelemetry") {
+		t.Errorf("the client imports:\n%s", imports)
+	}
 }

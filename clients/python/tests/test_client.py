@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import itertools
 import math
 import os
@@ -14,7 +15,17 @@ from datetime import UTC, datetime, timedelta
 from functools import partial, partialmethod
 from unittest import mock
 
-from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
+from tideline import (
+    ConflictError,
+    Event,
+    LeaseLostError,
+    RefusedError,
+    Tideline,
+    Tracing,
+    UnknownOutcomeError,
+    api,
+    offered,
+)
 from tideline._clock import NodeClock
 from tideline._cluster import Cluster
 from tideline._connection import Connection
@@ -89,6 +100,38 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         while not (found := await self.client.get(key)) or found.value != value.encode():
             with contextlib.suppress(UnknownOutcomeError):
                 await self.client.put(key, value, fence=fence)
+
+    async def test_a_trace_goes_from_an_append_or_a_timer_to_its_handler(self):
+        name, trace, seen, done = f"python/{uuid.uuid4()}", contextvars.ContextVar("trace"), {}, asyncio.Event()
+
+        @contextlib.contextmanager
+        def within(traceparent):
+            token = trace.set(traceparent)
+            try:
+                yield
+            finally:
+                trace.reset(token)
+
+        async def handle(event):
+            seen[event.data] = trace.get()
+            if "timer" in event.headers:
+                done.set()
+
+        tracing = Tracing(
+            inject=lambda headers: headers.update(traceparent=trace.get()),
+            around=lambda event: within(event.headers["traceparent"]),
+        )
+        async with Tideline(timeout=60, tracing=tracing) as client:
+            with within("a"):
+                await client.append(name, "append")
+                await client.append(name, "own", headers={"traceparent": "given"})
+            with within("b"):
+                await client.set_timer(name, "t", "timer", after=0)
+            member = asyncio.create_task(client.consume(name, name, handle))
+            await done.wait()
+            member.cancel()
+            await asyncio.gather(member, return_exceptions=True)
+        self.assertEqual(seen, {b"append": "a", b"own": "given", b"timer": "b"})
 
     async def test_an_append_keeps_its_bytes_headers_and_condition(self):
         buffer = bytearray(b"one")

@@ -10,6 +10,7 @@ import { type Lease, register, type RegisterOptions } from "./lease.js";
 import { acquire, type Lock, type LockOptions, watchLock } from "./lock.js";
 import { cancelTimer, listTimers, setTimer } from "./timers.js";
 import type { CancelTimerOptions, ListTimersOptions, SetTimerOptions, TimerTime } from "./timers.js";
+import { traced, type Tracing, withTrace } from "./tracing.js";
 import { get, type PutOptions, store } from "./values.js";
 import { now, pause } from "./waiting.js";
 import { offered, watch, type WatchedList, watchRegistrations } from "./watch.js";
@@ -85,9 +86,11 @@ function bytes(payload: Payload): Buffer {
  */
 export class Tideline implements AsyncDisposable {
   readonly #cluster: Cluster;
+  readonly #tracing: Tracing;
 
   constructor(options: ClientOptions = {}) {
     this.#cluster = new Cluster(configure(options));
+    this.#tracing = options.tracing ?? {};
   }
 
   /**
@@ -99,7 +102,8 @@ export class Tideline implements AsyncDisposable {
     this.#cluster.closed.throwIfAborted();
     this.#cluster.calls++;
     const payloads = Array.isArray(events) ? events.map(bytes) : [bytes(events)];
-    return await this.#cluster.producer.append(AppendRequest.create({ ...options, stream, events: payloads }));
+    const request = { ...withTrace(this.#tracing, options ?? {}), stream, events: payloads };
+    return await this.#cluster.producer.append(AppendRequest.create(request));
   }
 
   /** Returns one page of a stream, oldest first. While it has `more`, go on from its `cursor`. */
@@ -152,7 +156,7 @@ export class Tideline implements AsyncDisposable {
     data: Payload = "",
     options: SetTimerOptions = {},
   ): Promise<void> {
-    await setTimer(this.#cluster, { stream, id, data: bytes(data) }, when, options);
+    await setTimer(this.#cluster, { stream, id, data: bytes(data) }, when, withTrace(this.#tracing, options));
   }
 
   /** Ends a pending timer, which then never fires. It is false if there is none, as when that has fired already. */
@@ -245,7 +249,7 @@ export class Tideline implements AsyncDisposable {
    * stream waits. A node's failure or restart interrupts no handler. An event's type is APPENDED or STREAM_DELETED.
    */
   async consume(group: string, streams: string, handler: Handler, options: ConsumeOptions = {}): Promise<void> {
-    await consume(this.#cluster, group, streams, handler, options);
+    await consume(this.#cluster, group, streams, traced(this.#tracing, handler), options);
   }
 
   /**

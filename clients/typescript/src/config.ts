@@ -5,6 +5,7 @@ import { Metadata } from "@grpc/grpc-js";
 
 import { RefusedError } from "./errors.js";
 import { wrongOption } from "./numbers.js";
+import type { Tracing } from "./tracing.js";
 
 export interface ClientOptions {
   /**
@@ -20,6 +21,8 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** Appends are refused while those without an outcome have this many bytes. The default is 64 MiB. */
   maxPendingBytes?: number;
+  /** Carries traces in events' headers. By default none is carried. */
+  tracing?: Tracing;
 }
 
 /** The certificates to trust, or the file that has them. With neither, they are those of Node.js. */

@@ -26,5 +26,6 @@ export type { ConsumeOptions, Delivery, Handler } from "./group.js";
 export type { Description, Lease, RegisterOptions } from "./lease.js";
 export type { Lock, LockOptions } from "./lock.js";
 export type { CancelTimerOptions, ListTimersOptions, SetTimerOptions, TimerTime } from "./timers.js";
+export type { Tracing } from "./tracing.js";
 export type { PutOptions } from "./values.js";
 export { offered, type WatchedList } from "./watch.js";

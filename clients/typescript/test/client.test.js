@@ -1,5 +1,6 @@
 // What the conformance suite doesn't cover. It needs an unused cluster without TLS at TIDELINE_ADDR.
 import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
 import dns from "node:dns/promises";
 import { EventEmitter, once } from "node:events";
 import { createServer } from "node:net";
@@ -47,6 +48,30 @@ test("an append keeps its bytes, headers and condition", async () => {
   const page = await client.readLast(stream, 5);
   assert.deepEqual(texts(page), ["one", "två", "three"]);
   assert.deepEqual(page.events[1].headers, { type: "a" });
+});
+
+test("a trace goes from an append or a timer to its handler, whose failure passes the hook", async (t) => {
+  const [name, trace, done, seen, failures] = [unique(), new AsyncLocalStorage(), new AbortController(), {}, []];
+  const tracing = {
+    inject: (headers) => (headers.traceparent = trace.getStore()),
+    around: (event, handle) =>
+      trace.run(event.headers.traceparent, handle).catch((error) => {
+        failures.push(error.message);
+        throw error;
+      }),
+  };
+  const traced = new Tideline({ timeoutMs: 60_000, tracing });
+  t.after(() => traced.close());
+  await trace.run("a", () => traced.append(name, "append"));
+  await trace.run("b", () => traced.append(name, "own", { headers: { traceparent: "given" } }));
+  await trace.run("c", () => traced.setTimer(name, "t", { afterMs: 0 }, "timer"));
+  const handle = (event) => {
+    if (failures.length === 0) throw new Error("once");
+    seen[event.data] = trace.getStore();
+    if (event.headers.timer) done.abort();
+  };
+  await traced.consume(name, name, handle, { signal: done.signal });
+  assert.deepEqual([seen, failures], [{ append: "a", own: "given", timer: "c" }, ["once"]]);
 });
 
 test("a number of the wrong type is refused by name, and has no effect", async () => {

@@ -18,6 +18,7 @@ from ._group import draining
 from ._lease import Lease
 from ._lock import Lock
 from ._staleness import WatchedList
+from ._tracing import Tracing
 from ._watch import offered
 from .tideline_pb2 import Event
 
@@ -32,6 +33,7 @@ __all__ = [
     "RetryAfter",
     "Tideline",
     "TidelineError",
+    "Tracing",
     "UnknownOutcomeError",
     "WatchedList",
     "api",

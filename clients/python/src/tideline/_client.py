@@ -18,6 +18,7 @@ from ._errors import ConflictError
 from ._lease import Lease, register
 from ._numbers import ms, number, ttl_ms, whole
 from ._staleness import WatchedList
+from ._tracing import Tracing, traced, with_trace
 
 Response = TypeVar("Response", bound=Message)
 
@@ -40,6 +41,7 @@ class Tideline:
         token: From `tideline token create`. It turns on TLS, and so do `ca` and an address with https://.
         timeout: How long a call may take, with all its tries. The limit is 60.
         max_pending_bytes: Appends are refused while those without an outcome have this many bytes.
+        tracing: Carries traces in events' headers. By default none is carried.
     """
 
     def __init__(
@@ -50,8 +52,10 @@ class Tideline:
         token: str | None = None,
         timeout: float = 30,
         max_pending_bytes: int = 64 << 20,
+        tracing: Tracing | None = None,
     ) -> None:
         self._cluster = Cluster(configure(addrs, ca, token, timeout, max_pending_bytes))
+        self._tracing = tracing or Tracing()
 
     def append(
         self,
@@ -71,6 +75,7 @@ class Tideline:
             raise closed_error()
         if self._cluster.halted:
             raise halted_error()
+        headers = with_trace(self._tracing, headers)
         request = api.AppendRequest(
             stream=stream, events=map(_bytes, events), headers=headers, if_last=if_last, fence=fence
         )
@@ -164,6 +169,7 @@ class Tideline:
         `if_last` and `fence` are as in `append`. A timer's event moves the stream's head, so a handler that gives
         `if_last` can't set a fired timer again when it is repeated. A call that fails undoes no later one.
         """
+        headers = with_trace(self._tracing, headers)
         request = api.SetTimerRequest(
             stream=stream, id=id, data=_bytes(data), headers=headers, if_last=if_last, fence=fence
         )
@@ -356,6 +362,7 @@ class Tideline:
             max_bytes=whole("max_bytes", max_bytes, 63),
         )
         setattr(request, "from", start)
+        handler = traced(self._tracing, handler)
         await _group.consume(self._cluster, request, handler, on_resync, number("drain", drain, 0, math.inf))
 
     async def call(self, method: str, request: Message, response: type[Response]) -> Response:
