@@ -62,8 +62,8 @@ func TestARecoveryIsOneGap(t *testing.T) {
 	}
 }
 
-// beginTasks has one member with so many slots, whose every event takes a while.
-func beginTasks(t *testing.T, slots int, each time.Duration) *groupStory {
+// beginOneMember has one member with so many slots, whose every event takes a while.
+func beginOneMember(t *testing.T, slots int, each time.Duration) *groupStory {
 	s := beginGroup(t, sim.Config{}, 0, 0)
 	k := s.NewClient().NewConsumer(s.group)
 	k.Concurrency, k.MaxBatch, k.Handle, s.members = slots, 1, takes(each), append(s.members, k)
@@ -81,7 +81,7 @@ func (s *groupStory) expectSplit(running, waiting, runningFor, waitingFor uint64
 }
 
 func TestALongTaskRunsAndOnlyThoseWithoutASlotWait(t *testing.T) {
-	s := beginTasks(t, 2, 20*time.Second)
+	s := beginOneMember(t, 2, 20*time.Second)
 	s.producer.Append(job(0), "task", "signal").Must()
 	s.producer.Append(job(1), "task").Must()
 	s.Run(5 * time.Second)
@@ -96,14 +96,14 @@ func TestALongTaskRunsAndOnlyThoseWithoutASlotWait(t *testing.T) {
 }
 
 func TestAStreamThatIsAlwaysRunningCanStillBeBehind(t *testing.T) {
-	s := beginTasks(t, 1, 5*time.Second)
+	s := beginOneMember(t, 1, 5*time.Second)
 	s.producer.Append(job(0), slices.Repeat([]string{"task"}, 10)...).Must()
 	s.Run(22 * time.Second)
 	s.expectSplit(1, 0, 2, 20)
 }
 
 func TestAFailingEventCountsItsWholeWaitButWantsNoSlot(t *testing.T) {
-	s := beginTasks(t, 1, 0)
+	s := beginOneMember(t, 1, 0)
 	s.members[0].Handle, s.members[0].RetryAfter = failsOnPoison, time.Minute
 	s.producer.Append(job(0), "poison").Must()
 	s.Run(10 * time.Second)
