@@ -161,6 +161,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [What status counts](what-status-counts.md)
+- [A node times a bounded sample of its requests by stage](why-is-it-slow.md)
 
 ## Code structure
 

@@ -39,7 +39,7 @@ var areas = []struct{ heading, names string }{
 		late-keyed-attempts late-requests names one-front-end packages-for-other-languages pipelines producers-in-pipelines
 		relay sessions-over-framed-tcp the-go-clients-cost ways-in writes-say-what-they-replace`},
 	{"Security and operations", `authority-lapses formats-that-can-grow oldest-release plain-switches probes reading-input
-		seeing-tenants stamps tokens what-status-counts`},
+		seeing-tenants stamps tokens what-status-counts why-is-it-slow`},
 	{"Code structure", `cutting-the-node request-package state-machines`},
 	{"Testing, measuring and documents", `amended-promises checking-every-record ci-in-lanes comparing-with-rivals faults-without-root
 		heuristics modelling-recovery modelling-the-restart-check sweep the-manual thin-clients-and-the-floor`},
