@@ -55,6 +55,7 @@ func TestPageOpensAGroup(t *testing.T) {
 	next()
 
 	page := openTab(t, "http://"+c.addr)
+	await(t, page.text("#groups"), "\t0\t1\t1\t1") // Waiting, running, failing and parked.
 	page.open("#groups", group)
 	await(t, page.text("#group-view h2"), group, "consumes app/*", "after 2 failures")
 	await(t, page.text("#pending"), "app/failing\tfailing\t"+member.Name(), "no such customer "+markup, "app/running"+markup+"\trunning")

@@ -64,11 +64,10 @@ function namespaceRow(n, time, answering) {
 }
 
 function groupRow({group, members, lag}) {
-  const known = n => figure(n === undefined ? "–" : count(n));
   const trouble = n => figure(count(n), Number(n) ? "warn" : "");
   return {name: group, value: Number(lag.events), cells: [
     figure(count(members)), figure(count(lag.events) + (Number(lag.full_windows) ? "+" : "")), figure(age(lag.oldest_ms)),
-    known(lag.waiting_streams), known(lag.running_streams), trouble(lag.failing_streams), trouble(lag.parked),
+    figure(count(lag.waiting_streams)), figure(count(lag.running_streams)), trouble(lag.failing_streams), trouble(lag.parked),
   ]};
 }
 
