@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -40,12 +41,16 @@ const TooManyUnknownGroups = "the node is looking for too many groups"
 
 // World is what the package needs of its node.
 type World struct {
-	Now   func() time.Duration
-	Count func(coverage.Branch)
+	Now func() time.Duration
+	// TimeOfDay is by the clocks that give events their times.
+	TimeOfDay func() time.Time
+	Count     func(coverage.Branch)
 	// Version returns the cluster's.
 	Version func() api.ClusterVersion
 	// Bulk paces the reads of backlogs.
 	Bulk *flow.Budget
+	// Latency, if set, times the deliveries.
+	Latency *latency.Meter
 	// Window is api.GroupWindow, except in tests.
 	Window int
 	// Subscribe starts a subscription, from now, at the writer of the filter's shard. It may answer before it returns.
@@ -70,6 +75,8 @@ type Groups struct {
 	// unknown charges those without a definition to the tenants that have asked for them.
 	unknown fairshare.Account
 
+	// flushedAt is the time of the last Flush, which spares each event a look at the clock.
+	flushedAt time.Duration
 	// These have work for the next Flush.
 	news  []*follower
 	begun []*group
@@ -154,6 +161,7 @@ func (gs *Groups) MapChanged() {
 
 // Flush acts on all that has happened in a turn. It returns when it has more to do, or 0.
 func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
+	gs.flushedAt = now
 	for len(gs.news) > 0 {
 		shift(&gs.news).digest()
 	}
