@@ -117,6 +117,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [The packages renew in batches, beside a twin](package-renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
+- [xDS inside the node](xds.md)
 
 ## Watches, groups and timers
 
