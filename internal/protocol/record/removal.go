@@ -42,6 +42,14 @@ func (r Record) RemovesEvents() bool {
 	return r.Kind() == Deleted || r.IsCommandOf(api.StreamsMachine) && len(r.Name()) > 0
 }
 
+// ChangesTimer reports whether r sets or cancels a timer of the stream with its name.
+func (r Record) ChangesTimer() bool { return r.Kind() == Command && r.IsCommandOf(api.TimersMachine) }
+
+// TrimmedWith returns filters that together pick all that a stream's trim can remove.
+func TrimmedWith(stream string) [2]Filter {
+	return [2]Filter{{Class: Stream, Name: stream}, {Class: State, Name: stream, Machine: api.TimersMachine}}
+}
+
 // Stub returns the stub of a record of a stream.
 func (r Record) Stub() Record { return r.AppendStub(nil) }
 
@@ -116,6 +124,10 @@ func (m *Removal) Removes(e Entry) bool {
 	}
 	if e.Record.RemovesEvents() && e.Offset >= m.Floors.Of(e.Record.Name()) {
 		return false // If every checkpoint is lost, only the record of a trim keeps its events from being shown again.
+	}
+	// It has a copy of its event, so it goes as that does. If the timer is still pending, the checkpoints have it.
+	if e.Record.ChangesTimer() && e.Offset < m.StartOf(e.Record.Name()) {
+		return true
 	}
 	return e.Offset < m.Floors.Of(nil)
 }

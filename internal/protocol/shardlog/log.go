@@ -294,6 +294,7 @@ func (l *Log) sweep(now time.Duration) {
 	l.reclaimCheckpoints()
 	budget := checkpointBytesPerSweep
 	first := l.sweeps % len(l.shards) // Starting somewhere new each time shares the checkpoints fairly.
+	l.shards[first].eraseTimersIfDue()
 	for s := range prefetch.Each(&l.prefetches, slices.Concat(l.shards[first:], l.shards[:first]), (*Shard).prefetchSweep) {
 		if !s.isReplica {
 			s.copyCheckpointIfDue()

@@ -70,6 +70,8 @@ type Shard struct {
 	copying      bool
 	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
+	// withoutTimers is the offset of a checkpoint on this node's disk that was found to have none: see erasure.go.
+	withoutTimers record.Offset
 	// reclaimed counts the sets of checkpoints that have been looked at: see reclaim.go.
 	reclaimed int
 	// foundEpoch is that of the checkpoint which was on the disk at a rebuild, or 0. See seal.go.

@@ -45,14 +45,16 @@ func hasOnlyStubs(stream []byte, x pack.Extent) bool {
 func (x *index) dueForPurge(removal *record.Removal, floor record.Offset) (due []int, _ error) {
 	trimmed := map[shardmap.Object]record.Offset{}
 	for stream, trim := range removal.Trims {
-		for extent, err := range x.table.ExtentsOf(stream, record.Range{From: floor, To: trim.Purged(removal.Purged)}) {
-			if err != nil {
-				return nil, err
-			}
-			for next := extent.From; next < extent.To && !hasOnlyStubs([]byte(stream), extent); {
-				o, listed := x.packWith(max(next, floor))
-				if trimmed[o], next = max(trimmed[o], min(trim.At+1, removal.Purged)), o.Range.To; !listed {
-					next = math.MaxUint64
+		for _, f := range record.TrimmedWith(stream) {
+			for extent, err := range x.table.ExtentsOf(f, record.Range{From: floor, To: trim.Purged(removal.Purged)}) {
+				if err != nil {
+					return nil, err
+				}
+				for next := extent.From; next < extent.To && !hasOnlyStubs([]byte(stream), extent); {
+					o, listed := x.packWith(max(next, floor))
+					if trimmed[o], next = max(trimmed[o], min(trim.At+1, removal.Purged)), o.Range.To; !listed {
+						next = math.MaxUint64
+					}
 				}
 			}
 		}

@@ -107,7 +107,7 @@ func (p *purger) purgeShard(shard record.ShardID, floor disk.Floor) (whole bool)
 		}
 		p.rest()
 	}
-	trimmed, whole := p.withTrimmedEvents(shard, unsure, removal)
+	trimmed, whole := p.withTrimmed(shard, unsure, removal)
 	due = append(due, trimmed...)
 	// In this order each can be joined with what is left of the one before.
 	slices.SortFunc(due, func(a, b packInfo) int { return cmp.Compare(a.first.offset, b.first.offset) })
@@ -135,8 +135,8 @@ func (p *purger) awaitRoom() bool {
 	return p.pace.rest() == nil
 }
 
-// withTrimmedEvents returns those of some packs that have events which a trim removes, and notes that the others have none.
-func (p *purger) withTrimmedEvents(shard record.ShardID, infos []packInfo, removal *record.Removal) (due []packInfo, whole bool) {
+// withTrimmed returns those of some packs that have records which a trim removes, and notes that the others have none.
+func (p *purger) withTrimmed(shard record.ShardID, infos []packInfo, removal *record.Removal) (due []packInfo, whole bool) {
 	if len(infos) == 0 {
 		return nil, true
 	}
@@ -150,15 +150,17 @@ func (p *purger) withTrimmedEvents(shard record.ShardID, infos []packInfo, remov
 	}
 	directory, err := packs.openTables(tables)
 	for stream, trim := range removal.Trims {
-		if err != nil || trim.At < checked || p.pace.rest() != nil {
-			continue
-		}
-		var extents record.Ranges
-		extents, _, err = directory.Find(record.Filter{Class: record.Stream, Name: stream}, record.Range{To: trim.Purged(removal.Purged)}, false, math.MaxInt)
-		for _, x := range extents {
-			i := sort.Search(len(infos), func(i int) bool { return infos[i].first.offset+longest > x.From })
-			for ; i < len(infos) && infos[i].first.offset < x.To; i++ {
-				found[i] = found[i] || infos[i].end.offset > x.From && packs.mayHaveEvents(infos[i], stream, x.To)
+		for _, f := range record.TrimmedWith(stream) {
+			if err != nil || trim.At < checked || p.pace.rest() != nil {
+				break
+			}
+			var extents record.Ranges
+			extents, _, err = directory.Find(f, record.Range{To: trim.Purged(removal.Purged)}, false, math.MaxInt)
+			for _, x := range extents {
+				i := sort.Search(len(infos), func(i int) bool { return infos[i].first.offset+longest > x.From })
+				for ; i < len(infos) && infos[i].first.offset < x.To; i++ {
+					found[i] = found[i] || infos[i].end.offset > x.From && packs.mayHaveTrimmable(infos[i], f, x.To)
+				}
 			}
 		}
 	}
@@ -177,13 +179,13 @@ func (p *purger) withTrimmedEvents(shard record.ShardID, infos []packInfo, remov
 	return due, whole
 }
 
-// mayHaveEvents leaves any damage for the purge to meet.
-func (p *packs) mayHaveEvents(info packInfo, stream string, below record.Offset) bool {
+// mayHaveTrimmable leaves any damage for the purge to meet.
+func (p *packs) mayHaveTrimmable(info packInfo, f record.Filter, below record.Offset) bool {
 	opened, err := p.cached(info)
 	if err != nil {
 		return true
 	}
-	has, err := opened.HasEvents(stream, below)
+	has, err := opened.HasTrimmable(f, below)
 	return has || err != nil
 }
 

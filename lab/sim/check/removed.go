@@ -42,6 +42,10 @@ func (r *removals) isPurgeable(e *entry) bool {
 		return e.Offset < max(r.floors.Of(name), r.trimmedBy(string(name), r.purged))
 	case record.Deleted:
 		return e.Offset < r.floors.Of(name)
+	case record.Command:
+		if e.Record.IsCommandOf(api.TimersMachine) && e.Offset < max(r.floors.Of(name), r.trimmedBy(string(name), r.purged)) {
+			return true
+		}
 	}
 	return e.Offset < r.floors.Of(nil)
 }
@@ -94,17 +98,21 @@ func (c *Checker) Removed(shard record.ShardID, m *shardmap.Map) {
 
 // retentionOf returns the shortest retention that a record has ever had, and whether it has had a quota that trims.
 func (c *history) retentionOf(e *entry) (shortest time.Duration, hasQuota bool) {
-	name := ""
-	if e.Record.IsOfStream() {
-		name = string(e.Record.Name())
+	names := []string{""}
+	if name := string(e.Record.Name()); e.Record.IsOfStream() {
+		names[0] = name
+	} else if e.Record.IsCommandOf(api.TimersMachine) {
+		names = append(names, name)
 	}
 	shortest = time.Duration(1<<63 - 1)
 	if e.table == 0 {
 		shortest = c.Retention
 	}
 	for revision, table := range c.tables {
-		if n := table[table.Of(name)]; revision >= e.table {
-			shortest, hasQuota = min(shortest, n.Retention), hasQuota || n.Trims()
+		for _, name := range names {
+			if n := table[table.Of(name)]; revision >= e.table {
+				shortest, hasQuota = min(shortest, n.Retention), hasQuota || n.Trims()
+			}
 		}
 	}
 	return shortest, hasQuota

@@ -1,6 +1,7 @@
 package memdisk
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -197,6 +198,19 @@ func (d *Disk) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 func (im *Image) HasEvent(shard record.ShardID, stream string, below record.Offset) bool {
 	events := im.events(disk.StreamQuery{Shard: shard, Prefix: stream, Range: record.Range{To: below}})
 	return slices.ContainsFunc(events, func(e record.Entry) bool { return string(e.Record.Name()) == stream })
+}
+
+// LogHas reports whether any record has some text.
+func (im *Image) LogHas(text string) bool {
+	has := func(r record.Record) bool { return bytes.Contains(r, []byte(text)) }
+	return slices.ContainsFunc(im.epochs, func(e *storedEpoch) bool {
+		return slices.ContainsFunc(e.runs, func(run storedRun) bool { return slices.ContainsFunc(run.Records, has) })
+	})
+}
+
+// CheckpointHas reports whether a shard's checkpoint has some text.
+func (im *Image) CheckpointHas(shard record.ShardID, text string) bool {
+	return bytes.Contains(im.checkpoints[shard].data, []byte(text))
 }
 
 // Offsets counts those that the image holds. Size leaves out holes, though a real disk needs a file for every few million.

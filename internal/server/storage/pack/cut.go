@@ -30,7 +30,7 @@ import (
 const (
 	classEvents = iota
 	classChanges
-	// classOthers is the records that no filter picks, such as saved cursors and refusals.
+	// classOthers is the rest, such as saved cursors and refusals. Of those, tables have only the changes of timers, for a purge to find.
 	classOthers
 	// classAnyChange is only in tables, as a name by itself. Its extent has all of a cut's changes, for searches by a prefix of services.
 	classAnyChange

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -20,7 +21,7 @@ type Directory []*Table
 
 // IsInDirectory reports whether a Directory can find what a filter picks.
 func IsInDirectory(f record.Filter) bool {
-	return f.Class == record.Stream || f.Class == record.Service || f.Class == record.Prefix
+	return f.Class == record.Stream || f.Class == record.Service || f.Class == record.Prefix || f.Class == record.State && f.Machine == api.TimersMachine
 }
 
 // Find searches a range, from its start or backward from its end, until it has found about so many extents of

@@ -39,7 +39,7 @@ func (d Directory) merge(to io.Writer, shard record.ShardID, floor record.Offset
 		if err != nil {
 			return &ReadError{err}
 		}
-		if r.To > floor && (r.name[0] == classEvents || r.To > floors.Of(nil)) {
+		if r.To > floor && (r.name[0] == classEvents || r.name[0] == classOthers || r.To > floors.Of(nil)) {
 			m.take(r)
 		}
 		if m.err != nil {

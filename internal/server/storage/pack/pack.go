@@ -179,15 +179,16 @@ func (p *Pack) Thin(t *record.Thinner, rest func()) error {
 	return nil
 }
 
-// HasEvents reports whether the pack has any of a stream's events below an offset. Stubs don't count.
-func (p *Pack) HasEvents(stream string, below record.Offset) (bool, error) {
+// HasTrimmable reports whether one of record.TrimmedWith's filters picks any event or change of a timer below an offset.
+func (p *Pack) HasTrimmable(f record.Filter, below record.Offset) (bool, error) {
 	var records arena
-	for stored, err := range p.file.entries(ofName(append([]byte{classEvents}, stream...), record.Range{To: below})) {
+	s, _, _ := scanFor(f, record.Range{To: below})
+	for stored, err := range p.file.entries(s) {
 		var e record.Entry
 		if err == nil {
 			e, err = p.restore(stored, &records)
 		}
-		if err != nil || e.Record.Kind() == record.Event {
+		if err != nil || e.Record.Kind() == record.Event || e.Record.ChangesTimer() {
 			return err == nil, err
 		}
 	}

@@ -44,12 +44,22 @@ func (p *Pack) WriteTable(to io.Writer) error {
 func (p *Pack) writeTable(to io.Writer, l layout, check func(entry) error) error {
 	w := tableWriter{fileWriter: fileWriter{layout: l, to: to, salt: p.Digest}}
 	last, changes := row{}, row{name: []byte{classAnyChange}}
+	var records arena
 	for e, err := range p.file.entries(wholeFile(wholeReadBytes)) {
 		if err == nil {
 			err = check(e)
 		}
 		if err != nil {
 			return err
+		}
+		if bytes.HasPrefix(e.name, []byte{classOthers}) {
+			other, err := p.restore(e, &records)
+			if err != nil {
+				return err
+			}
+			if records.free = records.beforeLast; !other.Record.ChangesTimer() {
+				continue
+			}
 		}
 		if !bytes.Equal(e.name, last.name) {
 			w.write(last)
@@ -70,9 +80,9 @@ type tableWriter struct {
 	value []byte
 }
 
-// write leaves out an empty row, and one of a class that the directory doesn't have.
+// write leaves out an empty row.
 func (w *tableWriter) write(r row) {
-	if r.Records > 0 && len(r.name) > 0 && r.name[0] != classOthers {
+	if r.Records > 0 && len(r.name) > 0 {
 		w.value = r.append(w.value[:0])
 		w.add(key{r.name, r.To - 1}, w.value, nil)
 	}
@@ -107,11 +117,10 @@ func OpenTable(source io.ReaderAt, size int64) (t *Table, err error) {
 // Without returns the same table, but for the extents that lie wholly in some ranges.
 func (t *Table) Without(ranges record.Ranges) *Table { return &Table{t.Span, t.file, ranges} }
 
-// ExtentsOf yields those of a stream that overlap a range, in order, or ends with an error.
-func (t *Table) ExtentsOf(stream string, within record.Range) iter.Seq2[Extent, error] {
-	return func(yield func(Extent, error) bool) {
-		t.extents(append([]byte{classEvents}, stream...), within, false, yield)
-	}
+// ExtentsOf yields those of one of record.TrimmedWith's filters that overlap a range, in order, or ends with an error.
+func (t *Table) ExtentsOf(f record.Filter, within record.Range) iter.Seq2[Extent, error] {
+	s, _, _ := scanFor(f, within)
+	return func(yield func(Extent, error) bool) { t.extents(s.from.name, within, false, yield) }
 }
 
 // Check reads all of the table's blocks from the source. With OpenTable, that covers every byte.
