@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -71,4 +72,19 @@ func TestAForgottenDeletionLeavesAPackThatTheFloorRestsIn(t *testing.T) {
 			m.wantFound(run)
 		}
 	}
+}
+
+func TestADeletionLeavesAPackThatHasOnlyTheStreamsTimer(t *testing.T) {
+	t.Parallel()
+	runs := runsOfOwnStreams(20)
+	timer := record.Fields(nil).With(record.TagMachine, []byte(api.TimersMachine))
+	payload := runs[5].Records[0].Data()[:32]
+	for i, r := range runs[5].Records {
+		runs[5].Records[i] = record.Parts{Kind: record.Command, Name: "timed", Fields: timer, Data: r.Data()}.Encode()
+	}
+	m, _ := withOnePackOf(t, runs)
+	m.start()
+	m.awaitPacks()
+	m.awaitErasure(deletionOf("timed", runs[19].End()), payload)
+	m.wantFound(runs[6])
 }

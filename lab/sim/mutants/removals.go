@@ -23,4 +23,16 @@ var ofRemovals = []Mutant{
 	{"R7", "a resync for a stream's purged events covers its deletion too", []Edit{
 		{"protocol/watch/removed.go", "return e.Offset >= s.excused.Floors.Of(name)", "return e.Offset >= s.excused.StartOf(name)"},
 	}},
+	{"R8", "the record that set a timer outlives its stream's events", []Edit{
+		{"protocol/record/removal.go", "e.Record.ChangesTimer() && ", "false && "},
+	}},
+	{"R9", "the record that set a timer goes though its stream's events stay", []Edit{
+		{"protocol/record/removal.go", "e.Record.ChangesTimer() && e.Offset < m.StartOf(e.Record.Name())", "e.Record.ChangesTimer()"},
+	}},
+	{"R10", "a former replica keeps a checkpoint with an erased timer", []Edit{
+		{"protocol/shardlog/log.go", "\tl.shards[first].eraseTimersIfDue()\n", ""},
+	}},
+	{"R11", "the archive keeps a spare snapshot with an erased timer", []Edit{
+		{"protocol/history/snapshot.go", "twinIsNext = !snapshot.Twin", "twinIsNext = false"},
+	}},
 }

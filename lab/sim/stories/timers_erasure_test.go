@@ -244,3 +244,17 @@ func TestATimerThatALostDeletionHadErasedComesBack(t *testing.T) {
 	s.Run(5 * time.Minute)
 	s.expectList(s.sureEvents(), secret)
 }
+
+func TestATimerThatOnlyLostCheckpointsHadIsReportedAsALoss(t *testing.T) {
+	s := begin(t, sim.Config{Retention: day})
+	s.setTimer(time.Hour, orders, "trimmed")
+	s.setTimer(time.Hour, "other", "kept")
+	removalsOfOrders["a trim"](s)
+	s.untilInNoLog("trimmed")
+	s.WaiveLost()
+	s.damageTheCheckpoints()
+	s.acceptUntilServed()
+	s.expect(s.Map().Doubts().State != 0, "the state is not in doubt")
+	s.confirmState()
+	s.expectList(s.pendingTimers(), "kept")
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -101,5 +102,20 @@ func TestAHeadTakesAtMostTwoReadsForEachTable(t *testing.T) {
 	*reads = 0
 	if head := must(d.head("wf/m")); head != 0 || *reads > 2*len(d) {
 		t.Fatalf("a new stream has the head %d, after %d reads of %d tables", head, *reads, len(d))
+	}
+}
+
+// A floor may rest inside a pack, and a deletion must find the timer there.
+func TestADirectoryHasTheChangesOfTimersEvenBelowTheFloors(t *testing.T) {
+	var entries []record.Entry
+	for i, machine := range []string{api.StreamsMachine, api.TimersMachine, api.TimersMachine, api.StreamsMachine} {
+		command := record.Parts{Kind: record.Command, Name: "s", Fields: record.Fields(nil).With(record.TagMachine, []byte(machine))}
+		entries = append(entries, record.Entry{Epoch: 1, Offset: record.Offset(i), Record: command.Encode()})
+	}
+	d := withCut(nil, must(NewCut(3, []record.Stretch{{Epoch: 1, Range: record.Range{To: 4}}}, entries)), tinyLayout)
+	folded := must(openTable(written(func(to io.Writer, l layout) error { return d.merge(to, 3, 0, record.Floors{{Offset: 3}}, l) }, tinyLayout)))
+	found, _, err := Directory{folded}.Find(record.TrimmedWith("s")[1], everywhere, false, 99)
+	if err != nil || !slices.Equal(found, record.Ranges{{From: 1, To: 3}}) {
+		t.Errorf("they are at %v: %v", found, err)
 	}
 }
