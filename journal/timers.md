@@ -74,6 +74,5 @@ The example engine ended 10,000 runs with each step once and in order, through k
 
 ## Not done
 
-- The record that sets a timer is purged with the default namespace, and not with its stream. Packs index only events by stream.
 - A deletion ends all its stream's timers in one turn, and nothing limits a stream's number. 100,000 took 0.4 s on two busy cores.
 - The packages make two calls for each change, since the first only learns `seen`.

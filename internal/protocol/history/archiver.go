@@ -83,8 +83,6 @@ type shardArchiver struct {
 	snapshotFloors record.Floors
 	// snapshotOf is the shard as that snapshot's map had it.
 	snapshotOf ArchivedShard
-	// twinIsNext is the next snapshot's Twin.
-	twinIsNext bool
 	// writesEnd is as this node, being the writer, first saw it in the Finish whose ID is writesEndOf.
 	writesEnd   shardmap.WritesEnd
 	writesEndOf uint64

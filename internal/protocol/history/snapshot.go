@@ -29,9 +29,6 @@ type Snapshot struct {
 	HalfRestored bool `cbor:"10,keyasint,omitempty"`
 	// Final is the shard's final marker, or 0. See shardmap/finish.go.
 	Final uint64 `cbor:"12,keyasint,omitempty"`
-	// Twin alternates, so that a quiet shard's snapshots are two objects. Otherwise the
-	// spare would be an older one for good, with the payloads of timers that have been erased since.
-	Twin bool `cbor:"37,keyasint,omitempty"`
 }
 
 // ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
@@ -88,7 +85,6 @@ func (s *Shard) afterSnapshot(job func()) {
 		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
 		snapshot.HalfRestored = basis.halfRestored
 		snapshot.Final = basis.final
-		snapshot.Twin = s.archiver.twinIsNext
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}
@@ -111,7 +107,6 @@ func (s *Shard) afterSnapshot(job func()) {
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis, s.archiver.snapshotEnd = s.all.Now(), basis, snapshot.Shard.Archived().To
 				s.archiver.snapshotNext, s.archiver.snapshotFloors, s.archiver.snapshotOf = next, snapshot.Floors, of
-				s.archiver.twinIsNext = !snapshot.Twin
 				job()
 			}
 		})

@@ -32,7 +32,4 @@ var ofRemovals = []Mutant{
 	{"R10", "a former replica keeps a checkpoint with an erased timer", []Edit{
 		{"protocol/shardlog/log.go", "\tl.shards[first].eraseTimersIfDue()\n", ""},
 	}},
-	{"R11", "the archive keeps a spare snapshot with an erased timer", []Edit{
-		{"protocol/history/snapshot.go", "twinIsNext = !snapshot.Twin", "twinIsNext = false"},
-	}},
 }

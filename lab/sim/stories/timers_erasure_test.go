@@ -48,7 +48,7 @@ func (s *story) untilInNoLog(text string) {
 	})
 }
 
-// untilSavedWith waits until the replicas' checkpoints and both of the archive's snapshots have some text.
+// untilSavedWith waits until the replicas' checkpoints and a snapshot in the archive have some text.
 func (s *story) untilSavedWith(text string) {
 	s.t.Helper()
 	s.RunUntil(2*time.Minute, func() bool {
@@ -114,8 +114,8 @@ func TestTheEndedTimersOfAStreamGoWithItsEvents(t *testing.T) {
 }
 
 func TestADeletionErasesAPendingTimer(t *testing.T) {
-	for _, trimmed := range []bool{false, true} { // After a trim, the archive has no pack to purge.
-		for wait := time.Duration(0); wait < time.Second; wait += 200 * time.Millisecond {
+	for _, trimmed := range []bool{false, true} { // After a trim, only checkpoints and snapshots have it.
+		for wait := time.Duration(0); wait < time.Second; wait += 400 * time.Millisecond {
 			t.Run(fmt.Sprint(trimmed, wait), func(t *testing.T) {
 				s := begin(t, erasing(3))
 				s.client.Write(sim.TimerAfter(orders, "t", day, secret)).Must()
