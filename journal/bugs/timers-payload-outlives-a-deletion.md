@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | The log | The setting is a command, and a purge took only events. | `Removal.Removes` |
 | Packs, on the disks and in the archive | A trim finds its packs by the directory, which had only events. | Tables also have an extent for each stream's changes of timers. A pack's layout is the same. |
-| A former stand-in's checkpoint | Only replicas and homes ever saved another. | If it is from before a purge and has timers, the node saves a peer's in its place (`shardlog/erasure.go`). |
+| A former stand-in's checkpoint | Only replicas and homes ever saved another. | If it is from before a purge and has timers, the node deletes it once a peer has shown a newer one (`shardlog/erasure.go`). |
 
 **Why nothing is lost.** A purge stays below the checkpoints, and no replay begins below it. So a pending timer whose setting has gone is in the same position as one that is older than the retention. Every replica gets it from a checkpoint, whenever it purges.
 
@@ -18,7 +18,7 @@
 | --- | --- |
 | Sparing the setting while its timer is pending | A home that is no replica doesn't know which are. And each pack would be due again whenever one of its timers ended. |
 | A stub in its place | Heads, watchers and groups take a stub for a missed event. |
-| Deleting the stand-in's checkpoint | It needs the homes' leave, and a new operation of the disk. A newer copy can lose nothing. |
+| Saving a peer's checkpoint in the place of the stand-in's, as in ded531ca | One of 300 seeds failed D2. The copy was from the open epoch, and a recovery asks only that epoch's replicas how far it was committed. So the map called a deletion unsure that the state had obeyed. |
 
 **A wrong guess.** A quiet shard's snapshots in the archive all have one name, so its spare stayed an old one, with the payload. ded531ca made them alternate between two names, but a mutant without that survived. The spare had stayed only because no pack was purged: a purge changes the map, and so the next snapshot's name.
 
@@ -28,4 +28,4 @@
 - Checkpoints that are left to an operator, in `*.given-up` and `*.orphaned-*`, keep the timers that they had.
 - The other machines copy no event. A group keeps a parked event's offset, and the text of its handler's error. That text, and a deleted value, stay in the log for the default namespace's retention. No promise says otherwise.
 
-**Tests.** `TestADeletionErasesTheEventOfATimer` on real nodes, the stories in `timers_erasure_test.go`, and the mutants R8 to R10.
+**Tests.** `TestADeletionErasesTheEventOfATimer` on real nodes, the stories in `timers_erasure_test.go`, and the mutants R8 to R11.

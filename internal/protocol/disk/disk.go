@@ -42,6 +42,8 @@ type Checkpoints interface {
 	// RetireCheckpoint leaves the shard without a checkpoint, but keeps the file for an operator
 	// if it can. It counts as a save.
 	RetireCheckpoint(shard record.ShardID, done func())
+	// DeleteCheckpoint is RetireCheckpoint, but keeps nothing.
+	DeleteCheckpoint(shard record.ShardID, done func())
 	// LoadCheckpoint gives the shard's checkpoint, or nil if it has no good one.
 	LoadCheckpoint(shard record.ShardID, done func(data []byte))
 	// Checkpointed returns the next of the shard's synced checkpoint, or 0 if

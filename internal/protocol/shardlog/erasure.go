@@ -5,16 +5,16 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A checkpoint has the payloads of the timers that were pending, and those must go with their streams' events. Replicas
 // and homes keep their checkpoints beyond every purge. Any other node may still have one from its time as a replica.
 
-// eraseTimersIfDue has such a node save a peer's checkpoint in the place of its own, if that is from before a purge and has timers.
+// eraseTimersIfDue has such a node delete its checkpoint, if that is from before a purge and has timers.
 func (s *Shard) eraseTimersIfDue() {
 	saved := s.log.Disk.Checkpointed(s.ID)
-	isDue := func() bool { return !s.isReplica && !s.History.IsHome() && !s.copyingCheckpoint && !s.state.saving }
-	if saved == 0 || saved == s.withoutTimers || saved >= s.Info().WholeFrom() || !isDue() || !s.History.HasRoomToRepair(s.log.Disk.Usage()) {
+	if saved == 0 || saved == s.withoutTimers || saved >= s.Info().WholeFrom() || !s.mayDeleteCheckpoint() {
 		return
 	}
 	s.copyingCheckpoint = true
@@ -22,13 +22,26 @@ func (s *Shard) eraseTimersIfDue() {
 		var found bool
 		s.log.Background(func() { found = hasTimers(data) }, func() {
 			s.copyingCheckpoint = false
-			if found && isDue() {
-				s.copyCheckpoint(s.saveCopy)
+			if found && s.mayDeleteCheckpoint() {
+				s.copyCheckpoint(s.deleteOlderCheckpoint)
 			} else if !found && data != nil {
 				s.withoutTimers = saved
 			}
 		})
 	})
+}
+
+func (s *Shard) mayDeleteCheckpoint() bool {
+	return !s.isReplica && !s.History.IsHome() && !s.copyingCheckpoint && !s.state.saving
+}
+
+// deleteOlderCheckpoint takes a peer's as proof that this node's is not the last. It saves no copy, since
+// a recovery asks only an epoch's replicas how far that was committed, and would call unsure what the copy has obeyed.
+func (s *Shard) deleteOlderCheckpoint(next record.Offset, _ []byte) {
+	if s.mayDeleteCheckpoint() && next > s.log.Disk.Checkpointed(s.ID) {
+		s.state.saving = true
+		s.log.Disk.DeleteCheckpoint(s.ID, func() { s.state.saving = false })
+	}
 }
 
 func hasTimers(data []byte) bool {

@@ -213,6 +213,16 @@ func (c *checkpoints) retire(shard record.ShardID) error {
 	return c.dir.sync()
 }
 
+func (c *checkpoints) delete(shard record.ShardID) error {
+	defer c.lockToWrite(shard, 0)()
+	c.note.delete(checkpointKey(shard))
+	c.mu.Lock()
+	delete(c.good, shard)
+	c.mu.Unlock()
+	name := checkpointName(shard)
+	return errors.Join(c.dir.remove(name+spareSuffix), c.dir.remove(name), c.dir.sync())
+}
+
 // wouldOverwriteNewer reports whether damage has left what may be beyond next under the usual name.
 func (c *checkpoints) wouldOverwriteNewer(shard record.ShardID, next record.Offset) bool {
 	name := checkpointName(shard)
@@ -306,6 +316,11 @@ func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []
 // RetireCheckpoint implements disk.Checkpoints.
 func (s *Store) RetireCheckpoint(shard record.ShardID, done func()) {
 	s.write(s.checkpointers, done, func() error { return s.checkpoints.retire(shard) })
+}
+
+// DeleteCheckpoint implements disk.Checkpoints.
+func (s *Store) DeleteCheckpoint(shard record.ShardID, done func()) {
+	s.write(s.checkpointers, done, func() error { return s.checkpoints.delete(shard) })
 }
 
 // LoadCheckpoint implements disk.Checkpoints.

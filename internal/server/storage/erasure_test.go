@@ -88,3 +88,15 @@ func TestADeletionLeavesAPackThatHasOnlyTheStreamsTimer(t *testing.T) {
 	m.awaitErasure(deletionOf("timed", runs[19].End()), payload)
 	m.wantFound(runs[6])
 }
+
+func TestADeletedCheckpointLeavesNoFileAndIsNoDamage(t *testing.T) {
+	m := newMachine(t)
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
+	m.await(func(done func()) { m.store.DeleteCheckpoint(0, done) })
+	for range 2 {
+		if next, files := m.store.Checkpointed(0), m.files(checkpointsDir, ""); next != 0 || len(files) > 0 || m.store.Damage() != 0 {
+			t.Fatalf("the checkpoint is at %d, the damage is %d, and %v are left", next, m.store.Damage(), files)
+		}
+		m.restart()
+	}
+}

@@ -225,6 +225,10 @@ func (d *Disk) RetireCheckpoint(shard record.ShardID, done func()) {
 	}, done)
 }
 
+func (d *Disk) DeleteCheckpoint(shard record.ShardID, done func()) {
+	d.save(Small, 0, func() { d.image.saveCheckpoint(shard, checkpoint{}) }, done)
+}
+
 func (d *Disk) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
 	var data []byte
 	d.driver.Perform(Reads, func() bool {

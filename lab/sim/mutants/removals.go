@@ -32,4 +32,7 @@ var ofRemovals = []Mutant{
 	{"R10", "a former replica keeps a checkpoint with an erased timer", []Edit{
 		{"protocol/shardlog/log.go", "\tl.shards[first].eraseTimersIfDue()\n", ""},
 	}},
+	{"R11", "a former replica deletes what may be the last checkpoint", []Edit{
+		{"protocol/shardlog/erasure.go", "s.copyCheckpoint(s.deleteOlderCheckpoint)", "s.deleteOlderCheckpoint(saved+1, nil)"},
+	}},
 }

@@ -138,6 +138,7 @@ var Stories = map[string]Test{
 	"R8":   story("TestTheEndedTimersOfAStreamGoWithItsEvents"),
 	"R9":   story("TestTheEndedTimersOfAStreamGoWithItsEvents"),
 	"R10":  story("TestADeletionErasesATimerAtAFormerStandIn"),
+	"R11":  story("TestAFormerStandInKeepsItsCheckpointUntilAPeerShowsANewer"),
 	"11g":  story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
 	"11h":  story("TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace"),
 	"11i":  story("TestReplacingEveryDiskByTheProbeLosesNothing"),

@@ -132,32 +132,54 @@ func TestADeletionErasesAPendingTimer(t *testing.T) {
 	}
 }
 
+// withFormerStandIn returns a node that is no replica and no home, and whose checkpoint has a timer of orders.
+func withFormerStandIn(t *testing.T) (s *story, standIn *sim.Node) {
+	s = begin(t, erasing(4))
+	_, away, _ := s.cast()
+	standIn = s.Others(s.Replicas(0)...)[0]
+	away.Crash()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+	s.client.Write(sim.TimerAfter(orders, "t", day, secret)).Must()
+	s.client.Write(sim.TimerAfter("other", "kept", day, public)).Must()
+	s.untilSavedWith(public)
+	away.Start()
+	s.Settle()
+	s.expect(!slices.Contains(s.Replicas(0), standIn) && standIn.Disk.CheckpointHas(0, secret), "no former replica has the timer")
+	return s, standIn
+}
+
 func TestADeletionErasesATimerAtAFormerStandIn(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
-			s := begin(t, erasing(4))
-			_, away, _ := s.cast()
-			standIn := s.Others(s.Replicas(0)...)[0]
-			away.Crash()
-			s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
-			s.client.Write(sim.TimerAfter(orders, "t", day, secret)).Must()
-			s.client.Write(sim.TimerAfter("other", "kept", day, public)).Must()
-			s.untilSavedWith(public)
-			away.Start()
-			s.Settle()
-			s.expect(!slices.Contains(s.Replicas(0), standIn) && standIn.Disk.CheckpointHas(0, secret), "no former replica has the timer")
+			s, standIn := withFormerStandIn(t)
 			if restarts {
 				s.restartEach()
 			}
-
 			s.client.Delete(orders, nil).Must()
 			s.Run(erasureTime)
 			s.expectList(s.copiesOf(secret))
-			s.client.Delete("other", nil).Must()
-			s.Run(erasureTime)
-			s.expectList(s.copiesOf(public))
+
+			s.Writer(0).Crash()
+			s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+			s.expectList(s.pendingTimers(), "kept")
+			s.untilSavedWith(public)
 		})
 	}
+}
+
+func TestAFormerStandInKeepsItsCheckpointUntilAPeerShowsANewer(t *testing.T) {
+	s, standIn := withFormerStandIn(t)
+	s.Drop(func(m sim.Message) bool {
+		if m.From == standIn {
+			m.Fetches = nil
+		}
+		return false
+	})
+	s.client.Delete(orders, nil).Must()
+	s.Run(erasureTime)
+	s.expect(standIn.Disk.CheckpointHas(0, public), "it has deleted what may be the last checkpoint")
+	s.Heal()
+	s.until(func() bool { return len(s.copiesOf(secret)) == 0 })
 }
 
 func TestAPendingTimerOutlivesTheRecordThatSetIt(t *testing.T) {
