@@ -30,7 +30,7 @@ var ofRemovals = []Mutant{
 		{"protocol/record/removal.go", "e.Record.ChangesTimer() && e.Offset < m.StartOf(e.Record.Name())", "e.Record.ChangesTimer()"},
 	}},
 	{"R10", "a former replica keeps a checkpoint with an erased timer", []Edit{
-		{"protocol/shardlog/log.go", "\tl.shards[first].eraseTimersIfDue()\n", ""},
+		{"protocol/shardlog/log.go", "\tl.shards[l.sweeps%len(l.shards)].eraseTimersIfDue()\n", ""},
 	}},
 	{"R11", "a former replica deletes what may be the last checkpoint", []Edit{
 		{"protocol/shardlog/erasure.go", "s.copyCheckpoint(s.deleteOlderCheckpoint)", "s.deleteOlderCheckpoint(saved+1, nil)"},
