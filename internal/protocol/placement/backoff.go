@@ -95,12 +95,20 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 	// A member counts as well until its silence has outlasted the timeout, and that must not end so short a wait.
 	heardWellFor := m.WellFor - m.Silence
 	switch {
-	case !c.NeedsHelp() && needier < c.Budget():
+	case !c.NeedsHelp() && needier < c.Budget(), c.couldNotKeepUp(s, m):
 		return left
 	case s.Backoff.struckFor == shardmap.WriterSlow:
 		return max(timing.ShortestProbation-heardWellFor, 0)
 	}
 	return max(s.Backoff.doubled(timing.ShortestProbation)-heardWellFor, 0)
+}
+
+// couldNotKeepUp reports whether a member has lost its place as a follower, and no fault has idled it since, or it is still
+// well behind. It has no CPU lying idle then, and would only fall behind again. Each round costs two copies of the shard's state.
+func (c *Cluster) couldNotKeepUp(s Shard, m *health.Member) bool {
+	reason := s.Backoff.struckFor
+	asFollower := reason == shardmap.FollowerLeftBehind || reason == shardmap.FollowerFailed || reason == shardmap.FollowerSlow
+	return asFollower && !s.has(m) && (m.WellFor > c.Now-s.Backoff.struckAt || m.Said.Overloaded)
 }
 
 // standInIsBeyondLimit reports whether a replica that is no home is well over its limit on retained

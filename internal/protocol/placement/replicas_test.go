@@ -52,3 +52,21 @@ func TestAnIdealFollowerIsTheBestOfAllMembers(t *testing.T) {
 		t.Errorf("%d places had an ideal follower, and %d had none: want plenty of both", ideal, other)
 	}
 }
+
+func TestAHomeThatCouldNotKeepUpServesItsProbationOnABusyCluster(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodes string
+		since time.Duration
+		want  shardmap.Reason
+	}{
+		"just replaced":             {"BBBB", time.Second, shardmap.NoReason},
+		"after its probation":       {"BBBB", timing.Probation, shardmap.ReplicaMovingHome},
+		"back from a fault, needed": {"BBpB", 2 * time.Second, shardmap.ReplicaMovingHome},
+	} {
+		c, s := situation{self: 1, nodes: test.nodes, replicas: "124", began: shardmap.FollowerFailed}.build()
+		s.Backoff.Note(shardmap.FollowerFailed, now-test.since)
+		if got := c.Review(s).Reason; got != test.want {
+			t.Errorf("%s: the reason for a change is %q, want %q", name, got, test.want)
+		}
+	}
+}
