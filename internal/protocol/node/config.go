@@ -88,6 +88,7 @@ type Tuning struct {
 	KeyLifetime          time.Duration
 	CheckpointBytes      int
 	PendingBytes         int
+	KeptBytes            int
 	PageRecords          int
 	NoHandovers          bool
 	NoTakeovers          bool
@@ -110,6 +111,7 @@ func (c Config) withDefaults() Config {
 	t.MaxKeys = cmp.Or(t.MaxKeys, api.MaxShardKeys)
 	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeysKeptFor)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)
+	t.KeptBytes = cmp.Or(t.KeptBytes, t.PendingBytes, 64<<20) // Over two seconds of what a full node writes.
 	t.PendingBytes = cmp.Or(t.PendingBytes, 16<<20)
 	t.PageRecords = cmp.Or(t.PageRecords, 2048)
 	return c

@@ -154,7 +154,7 @@ func (n *Node) makeClientPath(w World) {
 func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
 		n.log = n.shards.OpenLog(shardlog.Config{
-			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
+			PendingBytes: t.PendingBytes, KeptBytes: t.KeptBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
 			NoTakeovers: t.NoTakeovers,
 		})

@@ -100,6 +100,8 @@ type EpochStore interface {
 type Config struct {
 	// PendingBytes bounds what this node has numbered and not yet committed.
 	PendingBytes int
+	// KeptBytes bounds what it holds on to for followers that are behind.
+	KeptBytes int
 	// DedupEntries bounds each shard's table of past writes.
 	DedupEntries int
 	// MaxKeys bounds each shard's idempotency keys, which are kept for at least KeyLifetime.

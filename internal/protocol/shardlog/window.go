@@ -170,7 +170,7 @@ func (s *Shard) keepForFollower() bool {
 	for i := range w.entries.Len() {
 		bytes += len(w.entries.At(i).record)
 	}
-	if l.keptBytes+bytes > l.PendingBytes {
+	if l.keptBytes+bytes > l.KeptBytes {
 		return false
 	}
 	l.keptBytes, s.writer.keptBytes = l.keptBytes+bytes, bytes

@@ -299,3 +299,26 @@ func TestAShardIsNotSealedWithoutTheEpochStore(t *testing.T) {
 		s.save("on two")
 	})
 }
+
+func TestAFollowerThatIsASecondLateWithAFullNodesRecordsNeedsNoNewEpoch(t *testing.T) {
+	const shards, bytesPerSecond, gap = 12, 30 << 20, 5 * time.Millisecond
+	s := begin(t, sim.Config{Shards: shards})
+	writer, late := s.Nodes[0], s.Nodes[1]
+	var streams []string
+	for shard := range record.ShardID(shards) {
+		if s.Writer(shard) == writer {
+			streams = append(streams, s.NameIn(shard))
+		}
+	}
+	before := s.epochs()
+	held := s.Hold(func(m sim.Message) bool { return m.From == writer && m.To == late && len(m.Replicates) > 0 })
+	padding := strings.Repeat(".", bytesPerSecond/int(time.Second/gap))
+	for i := range int(time.Second / gap) {
+		s.client.Append(streams[i%len(streams)], s.client.Unique()+padding)
+		s.Run(gap)
+	}
+	s.Run(200 * time.Millisecond)
+	held.Release()
+	s.Run(3 * time.Second)
+	s.expect(s.epochs() == before, "%d epochs have ended", s.epochs()-before)
+}
