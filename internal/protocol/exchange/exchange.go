@@ -12,6 +12,7 @@
 // The client sends one packet in each T, and waits for an answer before it sends the next
 // (clientcore/gate.go). The node holds its answers until it has all of that packet's, and
 // sends them with the deliveries that have gathered (link.go). It holds nothing for over 2T.
+// A link with few requests has a shorter T (density.go).
 //
 // To everything else, a held message is one that the network has delayed. So nothing here is needed for safety.
 package exchange
@@ -30,6 +31,8 @@ type Schedule struct {
 	// flushes counts the calls of Flush, and packets the links that had requests between two.
 	flushes uint64
 	packets int
+	// flushedAt is the time of the last.
+	flushedAt time.Duration
 }
 
 // SetSpacing sets T. Each change is a message to every client, so it should move in steps.
@@ -47,7 +50,7 @@ func (s *Schedule) TakePackets() int {
 
 // Flush releases what is due. It must follow a turn's last response, and returns when more will be due, or 0.
 func (s *Schedule) Flush(now time.Duration) (next time.Duration) {
-	s.flushes++
+	s.flushes, s.flushedAt = s.flushes+1, now
 	for _, l := range s.touched {
 		l.touched = false
 		l.plan(now)

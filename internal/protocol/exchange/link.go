@@ -24,6 +24,7 @@ type Link struct {
 	told time.Duration
 	// askedIn is the schedule's count of flushes at the last request.
 	askedIn uint64
+	density density
 
 	// awaited has the requests of the present exchange that have had no answer. prompt has
 	// those whose answers don't wait: they have missed their exchange, or belong to none.
@@ -88,6 +89,9 @@ func (l *Link) Asked(r *api.Request) {
 		l.askedIn = s.flushes
 		s.packets++
 	}
+	if r.BeginsExchange() {
+		l.density.count(s.flushedAt)
+	}
 	switch {
 	case s.spacing == 0:
 		return
@@ -112,7 +116,7 @@ func (l *Link) IsSpaced() bool { return l.schedule != nil && (l.schedule.spacing
 
 // Sending must come just before a response with this id and about this size is sent, if IsSpaced.
 func (l *Link) Sending(id uint64, bytes int) {
-	spacing := l.schedule.spacing
+	spacing := l.spacing()
 	if !l.holding {
 		l.holding = true
 		l.conn.Hold()
@@ -166,7 +170,7 @@ func (l *Link) plan(now time.Duration) {
 }
 
 func (l *Link) dueAt() time.Duration {
-	spacing := l.schedule.spacing
+	spacing := l.spacing()
 	switch {
 	case l.urgent || l.heldBytes >= api.FullExchangeBytes:
 		return 0

@@ -154,6 +154,47 @@ func TestAClientIsToldOfEachSpacingOnce(t *testing.T) {
 	}
 }
 
+func TestALinkWithFewRequestsHasAShortSpacing(t *testing.T) {
+	r, id := newRig(timing.LongestSpacing), uint64(watchID)
+	// play returns the spacing that the client knows of after a while at some requests a second, and the wait of its last answer.
+	play := func(rate time.Duration) (spacing, wait time.Duration) {
+		var askedAt time.Duration
+		for range 3 * timing.DensityWindow * rate / time.Second {
+			r.pass(time.Second / rate)
+			r.pass(0)
+			id, askedAt = id+1, r.now-began
+			r.append(id)
+			r.answer(id, ackBytes)
+		}
+		r.pass(timing.LongestSpacing)
+		return time.Duration(r.stated[len(r.stated)-1]) * time.Microsecond, r.packets[len(r.packets)-1].at - askedAt
+	}
+	for i, step := range []struct {
+		rate   time.Duration
+		sparse bool
+	}{{8, false}, {4, true}, {8, true}, {12, false}, {4, true}} {
+		want := timing.LongestSpacing
+		if step.sparse {
+			want = timing.SparseSpacing
+		}
+		if spacing, wait := play(step.rate); spacing != want || (wait == 0) != step.sparse {
+			t.Errorf("step %d, at %d a second: the spacing is %v, and an answer waited %v; want a spacing of %v", i, step.rate, spacing, wait, want)
+		}
+	}
+	for range 50 {
+		id++
+		r.append(id)
+		r.answer(id, ackBytes)
+	}
+	if got := r.stated[len(r.stated)-1]; got != uint32(timing.LongestSpacing.Microseconds()) {
+		t.Errorf("in a burst, the spacing is %d µs", got)
+	}
+	r.Share()
+	if spacing, _ := play(4); spacing != timing.LongestSpacing {
+		t.Errorf("a link that a relay shares has a spacing of %v", spacing)
+	}
+}
+
 func TestLostPacketsRaiseTheSpacingOnlySoFarAndForAWhile(t *testing.T) {
 	var s Spacing
 	run := func(d time.Duration, dropping bool, packets int) time.Duration {

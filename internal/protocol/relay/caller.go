@@ -49,6 +49,8 @@ type Origin struct {
 	SecondHop bool
 	// Spaced is as in api.Hello.
 	Spaced bool
+	// ShareLink is called once if it matters that the node sees only some of the client's requests. See exchange.Link.Share.
+	ShareLink func()
 }
 
 // An Append is a request that a flat.Decoder has taken, with what the relay needs to know of it.
@@ -111,6 +113,7 @@ func (r *Relay) NewCaller(client Client, origin Origin) *Caller {
 	c := &Caller{relay: r, client: client, Origin: origin}
 	if c.conn.caller = c; origin.Spaced {
 		c.exchanges.Join(&r.exchanges, &c.conn)
+		c.exchanges.Share()
 	}
 	return c
 }

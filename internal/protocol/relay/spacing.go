@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // While packets or CPU are scarce, the node has a spacing, T (package exchange). The relay then holds each
@@ -44,6 +45,10 @@ func (h *heldConn) pass(answer Answer) {
 func (c *Caller) send(id uint64, a Answer) {
 	if c.exchanges.IsSpaced() {
 		c.exchanges.Sending(id, a.Size())
+		if c.ShareLink != nil && c.relay.outlook.Spacing > timing.SparseSpacing {
+			c.ShareLink()
+			c.ShareLink = nil
+		}
 	}
 	c.conn.pass(a)
 }

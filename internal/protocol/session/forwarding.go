@@ -43,7 +43,10 @@ func (s *Session) Caller() *relay.Caller {
 		if !direct {
 			client = s.set.addByTurns(s)
 		}
-		s.relaying.caller = s.set.relay.NewCaller(client, relay.Origin{Token: s.token, Tenant: s.tenant, SecondHop: s.forwarded, Spaced: s.relaying.spaced})
+		s.relaying.caller = s.set.relay.NewCaller(client, relay.Origin{
+			Token: s.token, Tenant: s.tenant, SecondHop: s.forwarded, Spaced: s.relaying.spaced,
+			ShareLink: func() { s.set.toNode(s.exchanges.Share) },
+		})
 	}
 	return s.relaying.caller
 }

@@ -28,4 +28,7 @@ const (
 	LongestSpacing = 100 * time.Millisecond
 	// AckRides is a little less than the 40 ms for which Linux holds an acknowledgement back, for data to carry it.
 	AckRides = 35 * time.Millisecond
+	// SparseSpacing is the longest for a link that has few requests in each DensityWindow. See exchange/density.go.
+	SparseSpacing = 25 * time.Millisecond
+	DensityWindow = 2 * time.Second
 )
