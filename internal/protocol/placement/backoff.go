@@ -95,7 +95,9 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 	// A member counts as well until its silence has outlasted the timeout, and that must not end so short a wait.
 	heardWellFor := m.WellFor - m.Silence
 	switch {
-	case !c.NeedsHelp() && needier < c.Budget(), c.couldNotKeepUp(s, m):
+	case c.couldNotKeepUp(s, m):
+		return left
+	case !c.NeedsHelp() && needier < c.Budget():
 		return left
 	case s.Backoff.struckFor == shardmap.WriterSlow:
 		return max(timing.ShortestProbation-heardWellFor, 0)
