@@ -64,8 +64,10 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [A node that is short of packets or CPU spaces its clients' packets](exchanges.md)
 - [All bulk flows share one budget, and give way before appends are rationed](one-budget.md)
+- [A follower that can't keep up stays away for its probation](overloaded-followers.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [A caller may have its appends shed in a lasting overload](shedding.md)
+- [A link with few requests has a short spacing](sparse-links.md)
 - [Two rules for sharing room](two-rules-for-room.md)
 
 ## Storage, retention and repair
@@ -183,11 +185,6 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [The manual says what a user needs, and points to the rest](the-manual.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
-
-## Other decisions
-
-- [A follower that can't keep up stays away for its probation](overloaded-followers.md)
-- [A link with few requests has a short spacing](sparse-links.md)
 
 ## Superseded
 

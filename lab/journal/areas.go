@@ -23,8 +23,8 @@ var areas = []struct{ heading, names string }{
 		pushing-routes reacting standbys-and-the-alarm suspicion-timeout the-clients-rush the-longer-failover`},
 	{"Speed and scale", `appends-without-allocations closed-loops cost-of-a-round datagrams dividing-the-turn go-scheduler
 		pacing-by-need prefetching rounds scaling-out several-loops short-of-cpu ten-times-harborline where-the-time-goes`},
-	{"Overload and limits", `bounding-a-shards-state budgets exchanges one-budget pacing-writes renewals-behind-appends
-		shedding two-rules-for-room`},
+	{"Overload and limits", `bounding-a-shards-state budgets exchanges one-budget overloaded-followers pacing-writes
+		renewals-behind-appends shedding sparse-links two-rules-for-room`},
 	{"Storage, retention and repair", `cheap-packing homes-by-bytes limit-and-tenants long-runs namespaces pack-format
 		quick-repair recycled-log-files removing-records repair-and-room scrub-period steady-packing trimming-by-exact-counts`},
 	{"Backups and the archive", `archive archive-eras archive-trash backup backup-at-one-moment backups-that-keep-up
