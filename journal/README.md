@@ -105,6 +105,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
 - [A batch overwrites its file, and seldom lengthens it](recycled-log-files.md)
 - [A relay outside the turn, on the forwarder's channels](relay.md)
+- [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 - [Retention, trims and deletions all leave stubs in the packs](removing-records.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [Renewals: confirmed in memory, or written to the log](renewals.md)

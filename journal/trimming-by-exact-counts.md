@@ -11,7 +11,7 @@
 - A tally is exact while it has seen each event applied, and none has left. Otherwise the writer reads the namespace's events as any reader would, four shards at a time (`history/recount.go`).
 - Samples are spaced by the namespace's own bytes, and lie between writes. So the spread of offsets doesn't matter.
 - Each shard rounds towards keeping. The next may give up what that kept, but only of the same age, so rounding doesn't add up (`quota/ladder.go`).
-- Where streams are removed all the time, no count is ever current. After two counts in a row have been overtaken, a trim goes by what the namespace had during the last.
+- Where streams are removed all the time, no count is ever current. After two counts in a row have been overtaken, a trim goes by what the namespace had during the last. From cluster version 4, [removals wait for a count](removals-and-a-quotas-trim.md) instead.
 
 | case, on real nodes | wanted | before | after |
 | --- | --- | --- | --- |

@@ -4,12 +4,8 @@
 
 **Cause.** A writer's count stands for its whole round, since the others trim by it. The namespace had been over its quota, but the deletion was acknowledged well before the trim was decided.
 
-**Fix.** A writer that applies a trim or a deletion after its count says so at its next sweep. The leader then has that round trim nothing more, and begins another.
+**First fix.** A writer that applied a trim or a deletion after its count said so at its next sweep. The leader then had that round trim nothing more, and began another.
 
-**Limits.**
-- A trim that is decided in the 0.3 s before that report arrives [goes ahead](deletion-just-before-a-quotas-trim.md). We weighed making each deletion wait for the round's trim to reach the map. Readers couldn't tell the difference, since trimmed events stay readable until a checkpoint has passed them, and every deletion in a full namespace would wait.
-- If every deletion called off its round, a namespace in which streams are deleted all the time would never be trimmed, and would fill the disks. So the third such round in a row stands.
-
-In both cases the namespace was over its quota at a moment of that round.
+That missed [a trim that was decided in the next 0.3 s](deletion-just-before-a-quotas-trim.md), and the third such round in a row stood whatever was deleted. [An order in the map](../removals-and-a-quotas-trim.md) has replaced it.
 
 **Tests.** `TestADeletionCallsOffATrimThatIsStillBeingCounted` fails without the fix. `TestAQuotaTrimsWhileStreamsAreDeletedAllTheTime` is unchanged.

@@ -1,11 +1,11 @@
-# A quota trims events for which a deletion has just made room
+# A quota trimmed events for which a deletion had just made room
 
-**Open.** Rank 120: A namespace that trims at its quota, and is over it, can still drop its oldest events up to 0.3 s after a deletion or a trim has brought it back under. Where streams are removed all the time, the delay can be that of a whole count. Make room before the quota is reached.
+A namespace that trims at its quota could still drop its oldest events up to 0.3 s after a deletion or a trim had brought it back under. Where streams were removed all the time, the delay could be that of a whole count.
 
 **How it showed.** Two streams each take 70% of a quota. One is deleted 0.1 s before the quota's trim reaches the map, and 45 of the other's 140 events then go.
 
-**Cause.** [A deletion calls off a trim](deletion-comes-too-late-for-a-trim.md) by a report to the leader, which tells the other writers. Neither the deletion nor the trim waits for that. The same events would have gone had the deletion come 0.1 s later.
+**Cause.** [A deletion called off a trim](deletion-comes-too-late-for-a-trim.md) by a report to the leader, which told the other writers. Neither the deletion nor the trim waited for that.
 
-**What was considered.** Nothing was built. Each deletion in a full namespace could wait until the round's trim is in the map. That changes the order of the two answers, and saves no event.
+**Fix.** [The map puts the two in order](../removals-and-a-quotas-trim.md), from cluster version 4.
 
-**Test.** `TestADeletionCallsOffATrimThatIsAboutToBeDecided` is expected to fail.
+**Tests.** `TestADeletionCallsOffATrimThatIsAboutToBeDecided` failed before, and passes unchanged. `TestNoQuotaTrimFollowsARemovalThatHasMadeRoom` tries 25 moments.

@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -53,8 +54,8 @@ func (s *Shard) CountExactly(prefix string, r record.Range) Count {
 		if cuts, fine := t.cuts(record.Range{From: from, To: min(r.To, s.tallies.next)}); fine {
 			return Count{Cuts: cuts, At: now}
 		}
-	case exact && t.overtaken > 1 && now < t.recountedAt+timing.UseReportTimeout:
-		// Where streams are removed all the time, no count is ever current.
+	case exact && t.overtaken > 1 && now < t.recountedAt+timing.UseReportTimeout && s.all.Map.ClusterVersion() < api.ClusterVersion4:
+		// Where streams are removed all the time, no count is ever current. From that version on, removals wait for one.
 		cuts, _ := t.cuts(record.Range{From: from, To: min(r.To, t.measuredTo)})
 		return Count{Cuts: cuts, At: t.measuredAt}
 	}

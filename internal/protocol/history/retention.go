@@ -64,7 +64,7 @@ func (h *History) excess(usage disk.Usage) map[record.ShardID]disk.Floor {
 func (h *History) Trimming() bool {
 	excess := h.excess(h.Disk.Usage())
 	for _, s := range h.shards {
-		if s.Info().Aged > s.Info().Saved || s.committedBelow(excess[s.ID]) > s.Horizon() {
+		if s.Info().FloorsDue() > s.Info().Saved || s.committedBelow(excess[s.ID]) > s.Horizon() {
 			return true
 		}
 	}

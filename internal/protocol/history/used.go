@@ -24,8 +24,6 @@ type tally struct {
 	stale, measuring, estimated, rough bool
 	// roundedUp is set if the last estimate was asked to err on the high side.
 	roundedUp bool
-	// removedAt is when a trim or a deletion of one of its streams was last applied.
-	removedAt time.Duration
 	// No estimate is made before measureAt, nor before exactUntil, since a quota needs better.
 	measureAt, exactUntil time.Duration
 	// The last recount ran from measuredAt to recountedAt, and covered the records below measuredTo.
@@ -49,9 +47,7 @@ func (s *Shard) Count(e record.Entry) {
 	all := s.talliesAt(e.Offset)
 	if all.next++; e.Record.Kind() != record.Event {
 		if e.Record.RemovesEvents() {
-			t := all.each[all.floors.Index(e.Record.Name())]
-			t.stale = true
-			t.removedAt = s.all.Now()
+			all.each[all.floors.Index(e.Record.Name())].stale = true
 		}
 		return
 	}
@@ -111,15 +107,6 @@ func (s *Shard) UsedFrom(prefix string, from record.Offset, roundUp bool) (bytes
 		s.measure(t, floor)
 	}
 	return t.from(from), known
-}
-
-// RemovedAt returns when a trim or a deletion last took events from a namespace in the shard, or 0 if this replica knows of none.
-func (s *Shard) RemovedAt(prefix string) time.Duration {
-	t, _ := s.tallyOf(prefix)
-	if t == nil {
-		return 0
-	}
-	return t.removedAt
 }
 
 func (s *Shard) tallyOf(prefix string) (t *tally, floor record.Offset) {

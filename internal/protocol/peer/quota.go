@@ -34,8 +34,6 @@ type Use struct {
 	Uncounted int `cbor:"7,keyasint,omitempty"`
 	// Believed is one more than what the writer takes the namespace to hold in all, or 0 if it has yet to learn that.
 	Believed uint64 `cbor:"8,keyasint,omitempty"`
-	// Outdated says that a trim or a deletion has since removed some of what Newer counts. A leader of release 0.4.0 ignores it.
-	Outdated bool `cbor:"9,keyasint,omitempty"`
 }
 
 // UseTotals answers a UseReport.
@@ -61,6 +59,9 @@ type UseTotal struct {
 	Before time.Duration `cbor:"7,keyasint,omitempty"`
 	// Lacking is for a Partial total of a namespace that refuses.
 	Lacking Lacking `cbor:"8,keyasint,omitzero"`
+	// Generation is the one that the Round counts in, and Firm says that no removal is to call it off. Both need api.ClusterVersion4.
+	Generation uint64 `cbor:"9,keyasint,omitempty"`
+	Firm       bool   `cbor:"10,keyasint,omitempty"`
 }
 
 // Lacking describes the shards that a total lacks.

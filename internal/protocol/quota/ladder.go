@@ -75,8 +75,6 @@ type shardLadder struct {
 	ladder
 	part
 	cuts []history.Cut
-	// countedAt is a moment at which the shard had all that the cuts count.
-	countedAt time.Duration
 }
 
 // countLadders gives a namespace's survey the ladder of each shard that this node writes.
@@ -87,6 +85,12 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 	} else if v.complete {
 		return
 	}
+	// A writer whose map is behind, or a shard that commits nothing, must not hold up the round for good.
+	givingUp := now-v.since >= timing.UseReportTimeout
+	if !a.beginCount(sm, shards) {
+		v.complete = givingUp
+		return
+	}
 	v.sum, v.complete = slices.Clone(v.sum), true // The last report has the old sum.
 	mapAge := sm.Age - sm.AgeStep()               // A mark may have been left just before a step.
 	for id, s := range shards {
@@ -95,7 +99,11 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 			if !s.Serving() || v.counted[p] {
 				continue
 			}
-			within := record.Range{From: max(sm.Shards[id].AgedIn(entry), a.decided[p]), To: history.Unbounded}
+			if s.Applied() < v.removalsEnd[id] {
+				v.complete = v.complete && givingUp
+				continue
+			}
+			within := record.Range{From: max(sm.Shards[id].GivenUpIn(entry), a.decided[p]), To: history.Unbounded}
 			if v.below != nil {
 				within.To = v.below[id]
 			}
@@ -108,7 +116,7 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 			if v.counted[p] = true; len(cuts) < 2 {
 				continue
 			}
-			l := shardLadder{ladder{0}, p, cuts, count.At}
+			l := shardLadder{ladder{0}, p, cuts}
 			for i := len(cuts) - 1; i > 0; l.ladder = append(l.ladder, cuts[i].Bytes) {
 				age := ageOfRung(len(l.ladder))
 				older := m.timeline.reached(l.shard, now, age)
@@ -149,10 +157,13 @@ func (a *Account) decideTrims(keep float64, shards []Shard) {
 
 // appendTrims adds those that have been decided, and that the map has yet to take.
 func (a *Account) appendTrims(trims []shardmap.QuotaTrim, sm *shardmap.Map) []shardmap.QuotaTrim {
-	maps.DeleteFunc(a.decided, func(p part, floor record.Offset) bool { return floor <= sm.Shards[p.shard].AgedIn(p.entry) })
+	if len(a.decided) > 0 && a.countedIn != sm.Generation(a.Prefix) {
+		clear(a.decided)
+	}
+	maps.DeleteFunc(a.decided, func(p part, floor record.Offset) bool { return floor <= sm.Shards[p.shard].GivenUpIn(p.entry) })
 	inOrder := func(p, q part) int { return cmp.Or(cmp.Compare(p.shard, q.shard), cmp.Compare(p.entry, q.entry)) }
 	for _, p := range slices.SortedFunc(maps.Keys(a.decided), inOrder) {
-		trims = append(trims, shardmap.QuotaTrim{Revision: sm.TableRevision, Shard: p.shard, Entry: sm.Table[p.entry].Prefix, Below: a.decided[p]})
+		trims = append(trims, shardmap.QuotaTrim{Revision: sm.TableRevision, Shard: p.shard, Entry: sm.Table[p.entry].Prefix, Below: a.decided[p], Generation: a.countedIn})
 	}
 	return trims
 }

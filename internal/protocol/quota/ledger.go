@@ -86,7 +86,7 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 		shards += len(r.Shards)
 	}
 	totals := make([]peer.UseTotal, len(limited))
-	var over []int
+	var over, unfinished []int
 	surveyed := l.surveys
 	if l.revision != m.TableRevision {
 		surveyed = nil
@@ -105,13 +105,20 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 		if total.Partial && n.Quota > 0 && !n.Trims() {
 			total.Lacking = lacking(m, current, i)
 		}
-		if n.Trims() && (total.Bytes > n.Quota || surveyed[i].halfDone(current, i)) {
+		if r := surveyed[i]; r != nil {
+			r.followMap(now, m, n.Prefix, current, i)
+		}
+		switch isOver := total.Bytes > n.Quota; {
+		case !n.Trims():
+		case surveyed[i].isUnfinished(now), isOver && surveyed[i] != nil && surveyed[i].calledOff > 0:
+			unfinished = append(unfinished, i)
+		case isOver || surveyed[i].halfDone(current, i):
 			over = append(over, i)
 		}
 	}
 	l.surveys, l.revision = map[int]*rounds{}, m.TableRevision
-	for _, i := range l.toSurvey(now, over) {
-		l.surveys[i] = cmp.Or(surveyed[i], &rounds{})
+	for _, i := range append(unfinished, l.toSurvey(now, over, surveysAtOnce-len(unfinished))...) {
+		l.surveys[i] = cmp.Or(surveyed[i], &rounds{present: round{generation: m.Generation(limited[i].Prefix)}})
 		l.surveys[i].advance(now, limited[i].Quota, current, i)
 	}
 	return totals
@@ -144,14 +151,14 @@ func lacking(m *shardmap.Map, reports []heardReport, i int) peer.Lacking {
 	return l
 }
 
-// toSurvey has the namespaces that are over take turns. Some may stay over for good, since a trim divides no write.
-func (l *Ledger) toSurvey(now time.Duration, over []int) []int {
+// toSurvey has the namespaces that are over take turns at so many places. Some may stay over for good, since a trim divides no write.
+func (l *Ledger) toSurvey(now time.Duration, over []int, places int) []int {
 	first, _ := slices.BinarySearch(over, l.turn)
 	over = slices.Concat(over[first:], over[:first])
-	if len(over) <= surveysAtOnce {
+	if len(over) <= places {
 		l.turnSince = now
 	} else if now-l.turnSince >= timing.UseReportTimeout {
-		l.turn, l.turnSince = over[surveysAtOnce], now
+		l.turn, l.turnSince = over[places], now
 	}
-	return over[:min(len(over), surveysAtOnce)]
+	return over[:min(len(over), places)]
 }

@@ -39,7 +39,7 @@ func (a *Account) measure(sm *shardmap.Map, shards []Shard) {
 		for _, entry := range a.entries {
 			var from record.Offset
 			if a.Trims() { // What has been given up only waits for a checkpoint.
-				from = sm.Shards[id].AgedIn(entry)
+				from = sm.Shards[id].GivenUpIn(entry)
 			}
 			used, known := s.UsedFrom(table[entry].Prefix, from, a.Trims())
 			sum.bytes, counted = sum.bytes+used, counted && known

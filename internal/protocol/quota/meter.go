@@ -8,6 +8,8 @@
 //   - the writer's share of the rate, by how empty its token bucket is;
 //   - for a namespace that trims, the age from which its events no longer fit (ladder.go).
 //
+// A stream's deletion and a quota's trim are put in order by removals.go.
+//
 // Only a coarse total is saved (shardmap.Fill), and nothing is sent while no namespace has a limit. Without a
 // leader, each writer has its shards' part of the rate, and of the room that was left (room.go).
 package quota
@@ -78,8 +80,9 @@ type Account struct {
 	sent     sentUse
 	// survey is asked for while the leader takes the namespace to be over its quota.
 	survey survey
-	// decided has the floors that this writer has chosen, until its map has them.
+	// decided has the floors that this writer has chosen by the counts of generation countedIn, until its map has them.
 	decided map[part]record.Offset
+	removals
 }
 
 // Follow takes up the namespaces of a map.

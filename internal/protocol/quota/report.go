@@ -18,8 +18,8 @@ type Shard interface {
 	Applied() record.Offset
 	// UsedFrom estimates the bytes of an entry's retained events from an offset on. With roundUp it errs on the high side.
 	UsedFrom(entry string, from record.Offset, roundUp bool) (bytes uint64, known bool)
-	// RemovedAt is when a stream of the entry was last trimmed or deleted.
-	RemovedAt(entry string) time.Duration
+	// RemovalsEnd is an offset above every trim and deletion that this node has numbered.
+	RemovalsEnd() record.Offset
 	// CountExactly counts those in a range.
 	CountExactly(entry string, r record.Range) history.Count
 	// TimeOfDay is by the clock that its events are stamped with.
@@ -44,8 +44,7 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 	gap := timing.UseReportGap
 	for _, a := range m.limited {
 		m.review(a, now, sm)
-		outdated := a.survey.noteRemovals(sm, shards)
-		if outdated || a.awaitsTotal() {
+		if a.awaitsTotal() {
 			gap = 0
 		}
 	}
@@ -76,7 +75,6 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 			if use.Bytes, use.Counting = bytes, !known; a.survey.asked {
 				m.countLadders(a, now, sm, shards)
 				use.Newer, use.Round, use.Recounting = a.survey.sum, a.survey.round, !a.survey.complete
-				use.Outdated = a.survey.outdated
 			}
 		}
 	}
@@ -96,6 +94,9 @@ func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map
 		}
 		a.takeTotal(total)
 		m.review(a, now, sm)
+		if a.firmUntil = 0; total.Firm {
+			a.firmUntil = now + timing.ShareLease
+		}
 		if total.Keep > 0 {
 			a.decideTrims(total.Keep, shards)
 		}

@@ -14,8 +14,8 @@ import (
 // that is then deleted, and another counts the stream that follows it. So the leader begins a round at some
 // moment, and each writer counts only events that it had before that moment and still has after it.
 //
-// A deletion after a writer's count may have made room, so it calls the round off. Where streams are deleted all the
-// time that would stop all trimming, so a round that follows maxCalledOff such rounds stands.
+// A deletion after a writer's count may have made room, so it calls the round off (removals.go). Where streams are deleted
+// all the time that would stop all trimming. So after maxCalledOff in a row the rounds are firm: deletions wait until a trim is done.
 
 const maxCalledOff = 2
 
@@ -28,34 +28,50 @@ type round struct {
 	keep   float64
 	// told has the keep that each writer was last sent.
 	told map[shardmap.NodeID]float64
-	// outdated is set once a writer has said so of its count, and follows is how many rounds in a row before this one were.
-	outdated bool
-	follows  int
-}
-
-func (r *round) isCalledOff() bool { return r.outdated && r.follows < maxCalledOff }
-
-// noteRemovals has the rounds whose counts are outdated trim nothing more.
-func (r *rounds) noteRemovals(reports []heardReport, index int) {
-	for i := range reports {
-		if of := r.of(&reports[i], index); of != nil && reports[i].Uses[index].Outdated {
-			of.outdated = true
-		}
-	}
-	if r.last.outdated {
-		r.present.follows = r.last.follows + 1
-	}
-	if r.last.isCalledOff() {
-		r.last.keep = 0
-	}
+	// generation is the map's when it began.
+	generation uint64
 }
 
 // rounds has a namespace's present round, and the last, whose result some writers have yet to hear.
-type rounds struct{ present, last round }
+type rounds struct {
+	present, last round
+	// calledOff is how many generations in a row have ended before their trim was done, the last of them at calledOffAt.
+	calledOff   int
+	calledOffAt time.Duration
+	// decidedAt is when this generation's trim was decided, or 0 unless one is under way.
+	decidedAt time.Duration
+}
+
+// isUnfinished reports whether the namespace is to be surveyed whatever its total, which is too low while a trim may be called off.
+func (r *rounds) isUnfinished(now time.Duration) bool {
+	return r != nil && (r.decidedAt != 0 || r.calledOff > 0 && now-r.calledOffAt < timing.UseReportTimeout)
+}
+
+// followMap notes when the trim is called off, or done.
+func (r *rounds) followMap(now time.Duration, m *shardmap.Map, prefix string, reports []heardReport, index int) {
+	if generation := m.Generation(prefix); generation != r.present.generation {
+		r.calledOff, r.calledOffAt = r.calledOff+1, now
+		r.last, r.decidedAt = round{}, 0
+		r.begin(now, generation, reports)
+	}
+	if since := now - r.decidedAt; r.decidedAt != 0 {
+		// The writers hear of it within one gap, and have proposed their parts before the next.
+		done := since > 2*timing.UseReportGap && !r.halfDone(reports, index) && !m.HasPendingTrim(prefix)
+		if done || since > timing.TrimPatience {
+			r.calledOff, r.decidedAt = 0, 0
+		}
+	}
+}
+
+func (r *rounds) begin(now time.Duration, generation uint64, reports []heardReport) {
+	r.present = round{id: max(uint64(now), r.present.id+1), began: now, before: map[shardmap.NodeID]time.Duration{}, generation: generation}
+	for _, report := range reports {
+		r.present.before[report.from] = report.At
+	}
+}
 
 // advance adds up the ladders that the reports have for the namespace with this index, and begins the next round once all are in.
 func (r *rounds) advance(now time.Duration, quota uint64, reports []heardReport, index int) {
-	r.noteRemovals(reports, index)
 	var newer ladder
 	complete := true
 	for _, report := range reports {
@@ -69,21 +85,27 @@ func (r *rounds) advance(now time.Duration, quota uint64, reports []heardReport,
 	}
 	// A missing ladder only makes the others trim less. The slack spares the map a change for each append.
 	r.present.keep = 0
-	if newer.rung(rungs) > quota && !r.present.isCalledOff() {
+	if newer.rung(rungs) > quota {
 		r.present.keep = newer.placeOf(quota - quota/16)
 	}
-	if !complete && r.present.id != 0 && !r.present.isCalledOff() {
+	if !complete && r.present.id != 0 {
 		return
 	}
-	r.last, r.present = r.present, round{id: max(uint64(now), r.present.id+1), began: now, before: map[shardmap.NodeID]time.Duration{}}
-	for _, report := range reports {
-		r.present.before[report.from] = report.At
+	switch {
+	case r.decidedAt != 0 || r.present.generation == 0:
+	case r.present.keep > 0:
+		r.decidedAt = now
+	default:
+		r.calledOff = 0
 	}
+	r.last = r.present
+	r.begin(now, r.present.generation, reports)
 }
 
 // answer fills in one writer's total.
 func (r *rounds) answer(total *peer.UseTotal, report *heardReport, index int) {
 	total.Survey, total.Round, total.Before = true, r.present.id, r.present.before[report.from]
+	total.Generation, total.Firm = r.present.generation, r.calledOff >= maxCalledOff
 	if of := r.of(report, index); of != nil && of.keep > 0 {
 		if of.told == nil {
 			of.told = map[shardmap.NodeID]float64{}
@@ -116,6 +138,9 @@ func (r *rounds) halfDone(reports []heardReport, index int) bool {
 type survey struct {
 	asked bool
 	round uint64
+	// generation is the round's. No shard is counted until it has applied the removals that it had then numbered, up to removalsEnd.
+	generation  uint64
+	removalsEnd []record.Offset
 	// Only events below these offsets count, and only if they were still there since then.
 	below []record.Offset
 	since time.Duration
@@ -125,19 +150,6 @@ type survey struct {
 	complete bool
 	// counted has the parts that have had a count.
 	counted map[part]bool
-	// outdated is set once a trim or a deletion has removed events from a part that has a ladder.
-	outdated bool
-}
-
-// noteRemovals reports whether the survey has just become outdated.
-func (v *survey) noteRemovals(sm *shardmap.Map, shards []Shard) bool {
-	if v.outdated {
-		return false
-	}
-	v.outdated = slices.ContainsFunc(v.ladders, func(l shardLadder) bool {
-		return shards[l.shard].RemovedAt(sm.Table[l.entry].Prefix) >= l.countedAt
-	})
-	return v.outdated
 }
 
 // abandon has the writer count and trim nothing more in this round.
@@ -150,7 +162,7 @@ func (m *Meter) followSurvey(a *Account, now time.Duration, total peer.UseTotal)
 	if a.survey.asked == total.Survey && a.survey.round == total.Round {
 		return
 	}
-	a.survey = survey{asked: total.Survey, round: total.Round, since: now}
+	a.survey = survey{asked: total.Survey, round: total.Round, generation: total.Generation, since: now}
 	if !total.Survey {
 		return
 	}

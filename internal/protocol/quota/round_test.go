@@ -23,7 +23,7 @@ type countedShard struct {
 
 func (s *countedShard) Applied() record.Offset { return record.Offset(len(s.sizes)) }
 
-func (s *countedShard) RemovedAt(string) time.Duration { return 0 }
+func (s *countedShard) RemovalsEnd() record.Offset { return 0 }
 
 func (s *countedShard) TimeOfDay() time.Time { return time.Time{} }
 
@@ -117,7 +117,7 @@ func keptByATrim(random *rand.Rand, quota, full uint64, with trouble) (kept uint
 		}
 	}
 	for id, s := range shards {
-		bytes, _ := s.UsedFrom("", m.Shards[id].AgedIn(0), false)
+		bytes, _ := s.UsedFrom("", m.Shards[id].GivenUpIn(0), false)
 		kept += bytes
 	}
 	return kept
@@ -144,7 +144,7 @@ func TestRoundingDoesNotAddUpOverTheAnswersOfARound(t *testing.T) {
 				s.sizes = append(s.sizes, 1+random.Uint64N(100))
 			}
 			cuts := s.CountExactly("", record.Range{To: history.Unbounded}).Cuts
-			l := shardLadder{ladder{0, cuts[0].Bytes}, part{shard: record.ShardID(id)}, cuts, 0}
+			l := shardLadder{ladder{0, cuts[0].Bytes}, part{shard: record.ShardID(id)}, cuts}
 			a.survey.ladders, a.survey.sum = append(a.survey.ladders, l), a.survey.sum.add(l.ladder)
 			whole[id], shards = s, append(shards, &shardView{s, true})
 		}

@@ -32,7 +32,8 @@ func init() { // A check can handle its request again, so these can't be initial
 		(*shard).checkBacklog,
 		(*shard).checkDisks,
 		(*shard).checkLimit,
-		(*shard).checkHead,  // Late, because it may hold the write in memory.
+		(*shard).checkHead, // Late, because it may hold the write in memory.
+		(*shard).checkQuotaTrim,
 		(*shard).checkQuota, // Last, so that only what is stored is charged.
 	}
 }

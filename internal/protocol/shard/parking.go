@@ -25,6 +25,8 @@ type parkedRequest struct {
 	bytes   int
 	// since is when it was last parked, and arrived when it reached the node.
 	since, arrived time.Duration
+	// reason is what its client is told if it has to retry.
+	reason string
 }
 
 // canAnswer reports whether the shard can answer a request now, as its writer or
@@ -48,18 +50,25 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 		session.Fail(r, api.Code_MOVED, "")
 	case r.Hedge && !s.set.hasRoomForHedge(r):
 		session.Fail(r, api.Code_BUSY, "the node has no room for hedges")
-	case s.set.parkedBytes > s.set.tuning.PendingBytes:
-		session.Fail(r, api.Code_BUSY, "")
 	default:
-		const overhead = 256
-		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.set.host.Now(), arrived}
-		s.parked = append(s.parked, p)
-		s.set.parkedBytes += p.bytes
-		if r.Hedge && !s.hasHedges {
-			s.hasHedges, s.set.hedged = true, append(s.set.hedged, s)
-		}
+		s.park(session, r, arrived, "the shard is between epochs, or waits for a backup")
 	}
 	return false
+}
+
+// park keeps a request until handleParked, or turns it away if there is no room.
+func (s *shard) park(session *Session, r *api.Request, arrived time.Duration, reason string) {
+	if s.set.parkedBytes > s.set.tuning.PendingBytes {
+		session.Fail(r, api.Code_BUSY, "")
+		return
+	}
+	const overhead = 256
+	p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.set.host.Now(), arrived, reason}
+	s.parked = append(s.parked, p)
+	s.set.parkedBytes += p.bytes
+	if r.Hedge && !s.hasHedges {
+		s.hasHedges, s.set.hedged = true, append(s.set.hedged, s)
+	}
 }
 
 func (set *Set) hasRoomForHedge(r *api.Request) bool {
@@ -109,6 +118,6 @@ func (s *shard) expireParked(now time.Duration) {
 		n++
 	}
 	for _, p := range s.unpark(n) {
-		p.session.Fail(p.request, api.Code_RETRY, "the shard is between epochs, or waits for a backup")
+		p.session.Fail(p.request, api.Code_RETRY, p.reason)
 	}
 }

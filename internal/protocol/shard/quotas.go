@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/quota"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // quotas joins package quota to the node.
@@ -18,6 +20,9 @@ type quotas struct {
 	// ledger is used while this node leads the epoch store.
 	ledger quota.Ledger
 	shards []quota.Shard
+	// holding has the shards that have parked a removal, which the map at version heldAt forbids.
+	holding []*shard
+	heldAt  uint64
 }
 
 // UsedFrom implements quota.Shard.
@@ -25,8 +30,8 @@ func (s *shard) UsedFrom(entry string, from record.Offset, roundUp bool) (uint64
 	return s.History.UsedFrom(entry, from, roundUp)
 }
 
-// RemovedAt implements quota.Shard.
-func (s *shard) RemovedAt(entry string) time.Duration { return s.History.RemovedAt(entry) }
+// RemovalsEnd implements quota.Shard.
+func (s *shard) RemovalsEnd() record.Offset { return s.removalsEnd }
 
 // CountExactly implements quota.Shard.
 func (s *shard) CountExactly(entry string, r record.Range) history.Count {
@@ -67,6 +72,40 @@ func (s *shard) checkQuota(w *write) verdict {
 	return admitted
 }
 
+// checkQuotaTrim parks a stream's deletion or trim while a quota may yet trim by a count that has its events.
+func (s *shard) checkQuotaTrim(w *write) verdict {
+	q, host := &s.set.quotas, s.set.host
+	if w.op.Machine != streams.Definition || s.isOvertaken(w) || !q.HoldsBack(host.Now(), w.Name, s.ID, host.Map) {
+		return admitted
+	}
+	s.set.callOffTrims()
+	if len(q.holding) == 0 {
+		q.heldAt = host.Map.Version
+	}
+	if !slices.Contains(q.holding, s) {
+		q.holding = append(q.holding, s)
+	}
+	s.park(w.session, w.request, w.Arrived, "the namespace's quota is counting or trimming its events")
+	return verdict{then: handleAgain}
+}
+
+func (set *Set) callOffTrims() {
+	if callOffs := set.quotas.CallOffs(set.host.Now(), set.host.Map); len(callOffs) > 0 {
+		set.store.Propose(shardmap.Command{CallOffs: callOffs})
+	}
+}
+
+// retryRemovals must come before each new count, or a removal that has called one off would have to wait for the next.
+func (set *Set) retryRemovals() {
+	if q := &set.quotas; len(q.holding) > 0 && q.heldAt != set.host.Map.Version {
+		holding := q.holding
+		q.holding = nil
+		for _, s := range holding {
+			s.handleParked()
+		}
+	}
+}
+
 // owesFinalAnswer reports whether w would otherwise wait for room, ahead of its producer's appends to other namespaces.
 func (s *shard) owesFinalAnswer(w *write) bool {
 	return w.InDoubt
@@ -74,6 +113,7 @@ func (s *shard) owesFinalAnswer(w *write) bool {
 
 func (set *Set) sweepQuotas(now time.Duration) {
 	q := &set.quotas
+	set.callOffTrims()
 	if report := q.Sweep(now, set.host.Map, q.shards); report != nil {
 		set.host.ToNode(set.store.Leader(), peer.Control).Uses = report
 	}

@@ -152,8 +152,9 @@ func (set *Set) ReceiveAfterLog(e *peer.Envelope) {
 	set.receiveTimers(e)
 }
 
-// TickLimits refills the namespaces' rates, and follows the nodes' free space.
+// TickLimits refills the namespaces' rates, lets deletions go on that a quota held back, and follows the nodes' free space.
 func (set *Set) TickLimits(now time.Duration) {
+	set.retryRemovals()
 	set.quotas.Refill(now)
 	set.tickMargins()
 }

@@ -72,6 +72,9 @@ type shard struct {
 	// unexplained has where streams begin whose first events are purged, though the state knows of no trim. See stubs.go.
 	unexplained map[stubsKey]record.Offset
 
+	// removalsEnd is the offset after the last trim or deletion that this node has numbered.
+	removalsEnd record.Offset
+
 	// cuts has the states that backups have yet to read. See cuts.go.
 	cuts []*cut
 

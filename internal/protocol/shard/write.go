@@ -157,6 +157,9 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 	} else {
 		e := record.Entry{Offset: s.Next(), Record: first.Encode()}
 		s.Append([]record.Record{e.Record}, &answer)
+		if e.Record.RemovesEvents() {
+			s.removalsEnd = s.Next()
+		}
 		if h := s.heads[w.Name]; h != nil && first.Kind == record.Deleted {
 			h.advance(e)
 		}

@@ -100,7 +100,7 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	old := st.savedAt == 0 || now-st.savedAt >= min(s.checkpointPeriod(), s.log.Map.Settings.Retention/4)
 	// The horizon can't pass a checkpoint, so one that holds it back is due too. So is one
 	// that lacks epochs which the map has forgotten, since the disk can't be read without them.
-	if !big && !old && !replace && saved >= max(s.Info().Aged, s.Info().Start(), s.History.PurgeDue(), s.History.EvictionDue()) {
+	if !big && !old && !replace && saved >= max(s.Info().FloorsDue(), s.Info().Start(), s.History.PurgeDue(), s.History.EvictionDue()) {
 		return false
 	}
 	// After a fork, the unusable one may have what the state lacks.

@@ -52,6 +52,8 @@ type Command struct {
 	// Namespace and Trims need api.ClusterVersionHeaders.
 	Namespace *NamespaceChange `cbor:"132,keyasint,omitempty"`
 	Trims     []QuotaTrim      `cbor:"133,keyasint,omitempty"`
+	// CallOffs need api.ClusterVersion4.
+	CallOffs []CallOff `cbor:"138,keyasint,omitempty"`
 	// Fills need api.ClusterVersionCertain.
 	Fills []Fill `cbor:"137,keyasint,omitempty"`
 	// Swap needs api.ClusterVersionHeaders.
@@ -146,8 +148,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if c.Namespace != nil && !m.Finish.RefusesWrites() {
 		next.changeNamespace(*c.Namespace)
 	}
-	for _, t := range c.Trims {
-		next.trim(t)
+	next.trim(c.Trims)
+	for _, off := range c.CallOffs {
+		next.callOff(off)
 	}
 	for _, f := range c.Fills {
 		next.noteFill(f)

@@ -24,9 +24,6 @@ func (s *Shard) Floors() record.Floors {
 // Floors returns those of one shard.
 func (m *Map) Floors(shard record.ShardID) record.Floors { return m.Shards[shard].Floors() }
 
-// AgedIn returns where a namespace's floor will be once the checkpoints allow it. It takes the place in Map.Namespaces.
-func (s *Shard) AgedIn(namespace int) record.Offset { return s.agedBy()[namespace] }
-
 func (s *Shard) agedBy() []record.Offset {
 	if s.AgedBy == nil {
 		return []record.Offset{s.Aged}
@@ -67,30 +64,6 @@ func (m *Map) floorsOf(s *Shard) record.Floors {
 		floors[i] = record.Floor{Prefix: table[i].Prefix, Offset: max(min(aged, s.Saved), s.Horizon)}
 	}
 	return floors
-}
-
-// A QuotaTrim gives up the oldest events of a namespace that is over its quota, and chose to trim. A restore may do so for any.
-type QuotaTrim struct {
-	// Revision is that of the table which its writer went by. With any other, the quota may have been raised.
-	Revision uint64         `cbor:"1,keyasint"`
-	Shard    record.ShardID `cbor:"2,keyasint,omitempty"`
-	// Entry is the prefix of the namespace, or of a removed one that it encloses.
-	Entry string        `cbor:"3,keyasint,omitempty"`
-	Below record.Offset `cbor:"4,keyasint"`
-}
-
-func (m *Map) trim(t QuotaTrim) {
-	at, exists := m.Namespaces().Find(t.Entry)
-	if !exists || t.Revision != m.TableRevision || !m.HasShard(t.Shard) {
-		return
-	}
-	if table := m.Namespaces(); table[table.Of(t.Entry)].WhenFull != api.WhenFull_TRIM && !m.IsBeingRestored() {
-		return
-	}
-	s := m.edit(t.Shard)
-	aged := slices.Clone(s.agedBy())
-	aged[at] = max(aged[at], t.Below)
-	m.setAged(s, aged)
 }
 
 // floorsFollow says which stream's floor is lower than it was, or returns nil.

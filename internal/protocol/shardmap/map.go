@@ -126,6 +126,8 @@ type Map struct {
 	TableChanges  []uint64   `cbor:"135,keyasint,omitempty"`
 	// Fills needs api.ClusterVersionCertain.
 	Fills []Fill `cbor:"137,keyasint,omitempty"`
+	// CallOffs needs api.ClusterVersion4. See quotatrims.go.
+	CallOffs []CallOffCount `cbor:"138,keyasint,omitempty"`
 	// Newcomer is the member that was last given a vote.
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 	// Pins keep events from ageing out. See pins.go.

@@ -34,7 +34,7 @@ func TestNamespacesThatComeAndGoChangeNoOthersRetention(t *testing.T) {
 		toggle()
 		apply(Command{Progress: []Progress{{Commit: 10}}, Advance: &Advance{From: m.Age}})
 		marked := m.Age
-		for m.Shards[0].AgedIn(0) == 0 && m.Age < 3*retention {
+		for m.Shards[0].GivenUpIn(0) == 0 && m.Age < 3*retention {
 			toggle()
 			apply(Command{Advance: &Advance{From: m.Age}})
 		}

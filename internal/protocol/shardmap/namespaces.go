@@ -121,6 +121,7 @@ func (m *Map) changeNamespace(c NamespaceChange) {
 		return
 	}
 	m.TableRevision++
+	m.CallOffs = nil
 	m.forgetFill(c.To.Prefix)
 	m.TableChanges = append(slices.Clone(m.TableChanges[max(len(m.TableChanges)-rememberedChanges+1, 0):]), c.ID)
 	parent := table.entryOf(c.To.Prefix)
@@ -132,6 +133,7 @@ func (m *Map) changeNamespace(c NamespaceChange) {
 	m.Settings.Retention = m.Table[0].Retention
 	for id := range m.Shards {
 		s := m.edit(record.ShardID(id))
+		s.PendingTrims = nil // The quota may have been raised, or some of its streams taken over.
 		aged := slices.Clone(s.agedBy())
 		if !exists {
 			aged = slices.Insert(aged, at, aged[parent])

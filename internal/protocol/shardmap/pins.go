@@ -36,7 +36,7 @@ func (m *Map) Made(c PinChange) bool {
 
 // HorizonsLag reports whether a floor has yet to pass records that have aged out. No pin can stop it.
 func (m *Map) HorizonsLag() bool {
-	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Saved < s.Aged && !s.Shortened })
+	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Saved < s.FloorsDue() && !s.Shortened })
 }
 
 // heldFor is how much longer than a retention records are kept now.

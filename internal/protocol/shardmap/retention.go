@@ -71,7 +71,7 @@ func (m *Map) Aging() bool {
 func (m *Map) Wants(p Progress) bool {
 	s := m.Shards[p.Shard]
 	canForget := len(s.Past) > 0 && s.Past[0].Range.To <= p.Indexed
-	return m.needsMark(s, p.Commit) || ((s.Saved < s.Aged || m.holdsUpEviction(s)) && p.Saved > s.Saved) || p.Excess > s.Aged || canForget || m.wantsRemoval(s, p)
+	return m.needsMark(s, p.Commit) || ((s.Saved < s.FloorsDue() || m.holdsUpEviction(s)) && p.Saved > s.Saved) || p.Excess > s.Aged || canForget || m.wantsRemoval(s, p)
 }
 
 func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
@@ -139,6 +139,7 @@ func (m *Map) progress(p Progress) {
 		aged[i] = max(aged[i], p.Excess)
 	}
 	m.setAged(s, aged)
+	m.settleTrims(s)
 }
 
 func (m *Map) advance(a Advance) {

@@ -71,6 +71,8 @@ type Shard struct {
 	Aged   record.Offset   `cbor:"4,keyasint,omitempty"`
 	AgedBy []record.Offset `cbor:"131,keyasint,omitempty"`
 	floors record.Floors
+	// PendingTrims has at most one for each namespace. It needs api.ClusterVersion4: see quotatrims.go.
+	PendingTrims []PendingTrim `cbor:"138,keyasint,omitempty"`
 	// Shortened is set while Aged is where a limit on retained bytes has put it, ahead of the retention.
 	Shortened bool `cbor:"130,keyasint,omitempty"`
 	// Remembered says where the stubs below the horizon begin. It is nil in the first cluster version. See heads.go.

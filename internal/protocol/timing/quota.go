@@ -9,6 +9,9 @@ const (
 	UseReportTimeout = time.Second
 	// ShareLease is how long a writer keeps a share of a rate, from the report that it was given for.
 	ShareLease = 2 * UseReportTimeout
+	// TrimPatience is the longest that deletions wait for a quota's trim to take effect once it is counted.
+	// It allows for telling the writers, a checkpoint, and the report of that.
+	TrimPatience = 2*UseReportTimeout + LongestMarkGap
 	// QuotaWait is the longest that appends wait for a namespace's use, after it got a quota.
 	QuotaWait = time.Second
 	// PartialUsePatience is how long appends that may fit a quota are put off, not refused, for want of a total with every shard.

@@ -21,8 +21,10 @@ type ledger struct {
 	shards   []shardLedger
 	numbered map[position]*entry
 	// tables has each table of namespaces that a map has had, by revision.
-	tables   map[uint64]shardmap.Namespaces
-	onCommit func(*entry)
+	tables map[uint64]shardmap.Namespaces
+	// hadOldVersion is set once a map has had a cluster version in which a quota's trim may follow a deletion.
+	hadOldVersion bool
+	onCommit      func(*entry)
 	// waived is set once the faults have gone beyond what the promises cover.
 	waived bool
 	// aftermath checks what is left of them then, or is nil.

@@ -14,6 +14,7 @@ import (
 
 // This file checks quotas that trim, by the ledger's own count of bytes. An event goes before its
 // retention only if its namespace has been over the quota, and keeps fifteen sixteenths of that.
+// From cluster version 4, what has been trimmed or deleted by then is no excuse.
 
 // A quota is that of one namespace, in one revision of the table.
 type quota struct {
@@ -36,12 +37,15 @@ func (l *ledger) staysIn(q quota) (stays []stay) {
 				continue
 			}
 			until := cmp.Or(e.floored, e.trimmed, timing.Forever)
+			removed := false
 			for _, t := range s.trims[string(e.Record.Name())] {
 				if e.Offset < t.before {
-					until = min(until, t.known)
+					until, removed = min(until, t.known), true
 				}
 			}
-			stays = append(stays, stay{e, until})
+			if !removed || l.hadOldVersion {
+				stays = append(stays, stay{e, until})
+			}
 		}
 	}
 	return stays

@@ -79,6 +79,7 @@ func (l *ledger) noteTrim(e *entry, w *api.Write) {
 // Removed notes what some node's map has removed of a shard.
 func (c *Checker) Removed(shard record.ShardID, m *shardmap.Map) {
 	h, info, s := c.history, m.Shards[shard], &c.ledger.shards[shard]
+	h.hadOldVersion = h.hadOldVersion || m.ClusterVersion() < api.ClusterVersion4
 	if m.Table != nil {
 		h.tables[m.TableRevision] = m.Table
 	}

@@ -6,7 +6,7 @@ var ofNamespaces = []Mutant{
 		{"protocol/shardmap/retention.go", "table[table.Of(n.Prefix)].Retention", "min(n.Retention, m.ShortestRetention())"},
 	}},
 	{"N1b", "a quota's trim raises the floor of the default namespace", []Edit{
-		{"protocol/shardmap/floors.go", "aged[at] = max(aged[at], t.Below)", "aged[at], aged[0] = max(aged[at], t.Below), max(aged[0], t.Below)"},
+		{"protocol/shardmap/quotatrims.go", "aged[at] = max(aged[at], below)", "aged[at], aged[0] = max(aged[at], below), max(aged[0], below)"},
 	}},
 	{"N1c", "a removed namespace leaves the table before the floors have met", []Edit{
 		{"protocol/shardmap/namespaces.go", "s.AgedBy[i] != s.AgedBy[parent]", "parent < 0"},
@@ -32,6 +32,18 @@ var ofNamespaces = []Mutant{
 	}},
 	{"N1t", "a trim's record ages out with the default namespace", []Edit{
 		{"protocol/record/removal.go", "if e.Record.RemovesEvents() && ", "if false && "},
+	}},
+	{"N3a", "a deletion doesn't wait for a quota's pending trim", []Edit{
+		{"protocol/quota/removals.go", " || sm.HasPendingTrim(a.Prefix))", ")"},
+	}},
+	{"N3b", "a quota's trim is taken in any generation", []Edit{
+		{"protocol/shardmap/quotatrims.go", "t.Generation == generations[n.Prefix] && ", ""},
+	}},
+	{"N3d", "a quota counts a stream whose deletion is numbered and not yet applied", []Edit{
+		{"protocol/quota/ladder.go", "s.Applied() < v.removalsEnd[id]", "false"},
+	}},
+	{"N3c", "deletions may call off every trim of a quota", []Edit{
+		{"protocol/quota/round.go", "r.calledOff >= maxCalledOff", "false"},
 	}},
 	{"N2a", "the shards that a failover hides count as room", []Edit{
 		{"protocol/quota/room.go", "a.hidden = before - min(before, t.Bytes)", "a.hidden = 0"},

@@ -125,6 +125,10 @@ var Stories = map[string]Test{
 	"N1f": story("TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain"),
 	"N1g": story("TestAQuotaGoesOnTrimmingAfterItsFloorHasDividedAPack"),
 	"N1h": story("TestAQuotaTrimsNothingThatFitsAndOtherwiseAboutASixteenth"),
+	"N3a": story("TestANewWriterCallsOffAQuotasPendingTrim"),
+	"N3b": story("TestALateQuotaTrimDoesNothingAfterADeletion"),
+	"N3d": story("TestAQuotaDoesNotCountAStreamWhoseDeletionIsUnderWay"),
+	"N3c": story("TestRemovalsAndAQuotasTrimsDoNotStarveEachOther"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -42,23 +42,24 @@ func TestADeletionCallsOffATrimThatIsStillBeingCounted(t *testing.T) {
 // eachOfTwo is how many events each of two streams has, so that either fits the quota, and both don't.
 const eachOfTwo = quotaEvents * 7 / 10
 
+func (s *story) busyStreamIn(shard record.ShardID, kind string) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint("busy/", kind, i); s.ShardOf(name) == shard {
+			return name
+		}
+	}
+}
+
 // beginASlowCount sets a quota that two streams exceed, of which the one to keep takes long to count.
 func beginASlowCount(t *testing.T) (s *story, kept, deleted string) {
 	s = begin(t, sim.Config{Shards: 3})
-	streamIn := func(shard uint32, kind string) string {
-		for i := 0; ; i++ {
-			if name := fmt.Sprint("busy/", kind, i); api.ShardOf(name, 3) == shard {
-				return name
-			}
-		}
-	}
-	kept, deleted = streamIn(0, "kept"), streamIn(1, "deleted")
+	kept, deleted = s.busyStreamIn(0, "kept"), s.busyStreamIn(1, "deleted")
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/"})
 	s.appendKilobytes(kept, eachOfTwo)
 	s.appendKilobytes(deleted, eachOfTwo)
 	s.Run(time.Minute) // Until the events have left the writers' memory.
 	s.Writer(0).ReadTime = 700 * time.Millisecond
-	s.client.Delete(streamIn(0, "other"), nil).Must() // That shard's count must now read its events again.
+	s.client.Delete(s.busyStreamIn(0, "other"), nil).Must() // That shard's count must now read its events again.
 	s.trimAtTheQuota()
 	return s, kept, deleted
 }
@@ -68,7 +69,7 @@ func deleteWhileCounting(t *testing.T, wait time.Duration) {
 	s.Run(wait)
 	s.client.Delete(deleted, nil).Must()
 	s.Run(250 * time.Millisecond)
-	trimmed := s.Map().Shards[0].AgedIn(1)
+	trimmed := s.Map().Shards[0].GivenUpIn(1)
 	s.expect(trimmed == 0, "the trim came before the deletion, so this story shows nothing")
 	s.Run(10 * time.Second)
 	s.setReadTime(0)
@@ -78,14 +79,11 @@ func deleteWhileCounting(t *testing.T, wait time.Duration) {
 
 // A first run finds when the trim reaches the map, and a second deletes the other stream just before that.
 func TestADeletionCallsOffATrimThatIsAboutToBeDecided(t *testing.T) {
-	if knownbug.Expect(t, "deletion-just-before-a-quotas-trim", `events are left`) {
-		return
-	}
 	const step = 10 * time.Millisecond
 	var untilTheTrim time.Duration
 	t.Run("first", func(t *testing.T) { // This waits for its story, which runs in parallel.
 		t.Run("run", func(t *testing.T) {
-			for s, _, _ := beginASlowCount(t); s.Map().Shards[0].AgedIn(1) == 0; untilTheTrim += step {
+			for s, _, _ := beginASlowCount(t); s.Map().Shards[0].GivenUpIn(1) == 0; untilTheTrim += step {
 				s.expect(untilTheTrim < time.Minute, "nothing was trimmed")
 				s.Run(step)
 			}
@@ -94,7 +92,7 @@ func TestADeletionCallsOffATrimThatIsAboutToBeDecided(t *testing.T) {
 	s, kept, deleted := beginASlowCount(t)
 	s.Run(untilTheTrim - 10*step)
 	s.client.Delete(deleted, nil).Must()
-	s.expect(s.Map().Shards[0].AgedIn(1) == 0, "the trim came before the deletion, so this story shows nothing")
+	s.expect(s.Map().Shards[0].GivenUpIn(1) == 0, "the trim came before the deletion, so this story shows nothing")
 	s.Run(10 * time.Second)
 	s.setReadTime(0)
 	left := len(s.client.Read(kept))
