@@ -61,12 +61,13 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 		var stream []byte
 		var whole []pack.Extent
 		var cut []namedExtent
+		holes := s.records.filledHoles(q.Shard)
 		count := func() {
 			counted, start := record.Offset(0), q.Removal.StartOf(stream)
 			for _, x := range whole {
 				switch from := max(x.From, counted); {
 				case from >= x.To || !q.Counts(stream):
-				case x.From < from || x.From < start && start < x.To || q.MayHaveUncommitted(x.Range):
+				case x.From < from || x.From < start && start < x.To || q.MayHaveUncommitted(x.Range) || spansAny(x.Range, holes):
 					cut = append(cut, namedExtent{string(stream), pack.Extent{Range: record.Range{From: max(from, start), To: x.To}}})
 				default:
 					q.Spread(sizes, stream, x.Range, uint64(x.Bytes))
@@ -97,10 +98,40 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 	})
 }
 
+// filledHoles returns the gaps between a pack's stretches in which the disk has records elsewhere. An extent that spans
+// one hides those records' own extents. Packs of release 0.4.0 may have such gaps, and so may damaged ones.
+func (l *recordLog) filledHoles(shard record.ShardID) (holes []record.Range) {
+	for info := range l.packs.of(shard) {
+		stretches := l.packs.stretchesOf(info)
+		for i := 1; i < len(stretches); i++ {
+			if before, after := endOf(stretches[i-1]), startOf(stretches[i]); !after.follows(before) {
+				holes = append(holes, record.Range{From: before.offset, To: after.offset})
+			}
+		}
+	}
+	if len(holes) == 0 {
+		return nil
+	}
+	held := l.allHeld(shard)
+	return slices.DeleteFunc(holes, func(hole record.Range) bool {
+		return !slices.ContainsFunc(held, func(s record.Stretch) bool { return s.Range.From < hole.To && hole.From < s.Range.To })
+	})
+}
+
+func spansAny(r record.Range, holes []record.Range) bool {
+	return slices.ContainsFunc(holes, func(hole record.Range) bool { return r.From < hole.From && hole.To < r.To })
+}
+
+// allHeld returns the stretches of a shard that are in the log or in packs.
+func (l *recordLog) allHeld(shard record.ShardID) []record.Stretch {
+	held := l.catalog.heldFrom(shard, 0) // First, since records move from the log to packs.
+	l.packs.inspect(shard, func(s *shardPacks) { held = slices.Concat(held, s.stretches.heldFrom(0)) })
+	return held
+}
+
 // addExactSizes reads parts of extents. An estimate could count nearly all of the other parts' bytes.
 func (l *recordLog) addExactSizes(q disk.StreamQuery, extents []namedExtent, sizes []uint64, pace *throttle) error {
-	held := l.catalog.heldFrom(q.Shard, 0) // First, since records move from the log to packs.
-	l.packs.inspect(q.Shard, func(s *shardPacks) { held = slices.Concat(held, s.stretches.heldFrom(0)) })
+	held := l.allHeld(q.Shard)
 	for _, x := range extents {
 		read := map[record.Epoch]record.Ranges{}
 		for _, stretch := range held {
