@@ -38,7 +38,7 @@ Clients needed no change, since those of 0.4.0 already pass leaps.
 
 A close must open a planned epoch as it is, even if the shard is about to leap. If a forgotten takeover had opened that epoch already, and the deposed writer's tail now moves the end, the forgotten cursors lie inside the skip, or just at its end. So that skip becomes a leap too, and the planned epoch is sealed at once. So it is with an epoch that two followers have agreed on. Its very start counts as inside only if no follower had the last record. Otherwise a power cut just after a true handover would cause a resync.
 
-That evidence is lost if a first recovery copies the tail to a follower, and a second one then closes the epoch. A cursor that is exactly at the planned epoch's start then gets no resync. It takes a pending plan, a forgotten takeover, two recoveries, and as many lost records before the cursor as the tail has.
+At first that evidence was lost if one recovery copied the tail to a follower, and a second then closed the epoch. [The follower now notes the copy](bugs/copied-tail-hides-a-forgotten-takeover.md).
 
 ## Tests
 

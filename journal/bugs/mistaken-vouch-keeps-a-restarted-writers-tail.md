@@ -26,9 +26,9 @@ If old disks had forgotten a failover, after a mistaken `vouch` or on snapshots 
 
 **Fix.** [Every epoch begins above all that the last writer can have stored](../skipping-between-epochs.md). The forgotten epoch's offsets then lie inside the leap, so its cursors get a resync, and its tokens are never given again.
 
-**What remains.**
+**What remains.** The guarantees state both limits, under "Beyond the model".
 
-- A failover from before `tideline upgrade finish` skipped nothing. If old disks forget such a one, the bug is as it was. So it is for one whose next epoch was planned before that command, or whose deposed writer was still a process of 0.4.0 with over 30,010 uncommitted records.
-- A lock that the deposed writer had granted in its tail keeps its token, since a true `vouch` may have acknowledged it. That token is unique, but lower than the forgotten epoch's, like that of any lock from before the old disk was copied. Every later one is higher.
+- A failover from before `tideline upgrade finish` skipped nothing. If old disks forget such a one, the bug is as it was. So it is for one whose next epoch was planned before that command, or whose deposed writer was still a process of 0.4.0 with over 30,010 uncommitted records. Offsets that were given then can't be moved. `TestAForgottenFailoverFromBeforeTheUpgradeGivesItsOffsetsToTheTail` asserts the first case.
+- A lock that the deposed writer had granted in its tail keeps its token, since a true `vouch` may have acknowledged it. That token is unique, but lower than the forgotten epoch's, like that of any lock from before the old disk was copied. Every later one is higher. `TestALockInADeposedWritersTailKeepsItsLowerToken` asserts it.
 
 **Tests.** `TestTheTailOfADeposedWriterThatRestartedTakesNoLostOffset`, `TestARestartedWritersTailGivesNoFencingTokenTwice`, `TestSnapshotsFromAroundAFailoverResyncALostCursor` and `TestAForgottenTakeoverOfAPlannedEpochResyncsItsCursors` fail without the skip. The second used to want the tail's token to be above the lost ones, which no fix can give without dropping acknowledged writes. It now wants that token to differ from them, and the next to be above them.

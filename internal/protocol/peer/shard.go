@@ -104,6 +104,8 @@ type Sealed struct {
 	Accepted *shardmap.Takeover `cbor:"240,keyasint,omitempty"`
 	// Granted is from the writer, and means that its followers may have taken over, or may yet.
 	Granted bool `cbor:"241,keyasint,omitempty"`
+	// Copied is from a follower, and means that a recovery, and not the writer, may have given it its last record. It needs api.ClusterVersion4.
+	Copied bool `cbor:"271,keyasint,omitempty"`
 }
 
 // A Grant lets an epoch's followers take over, in the place of any with a lower number.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -65,11 +66,28 @@ func (s *Shard) copy(from peer.Sender, c peer.Copy) {
 		s.log.sync(func() { s.copy(from, c) })
 		return
 	}
+	if s.mustNoteCopy(c) {
+		s.copying = false
+		s.log.store.NoteCopy(s.ID, c.At.Epoch, func() {
+			s.notedCopy = c.At.Epoch
+			s.onCopy(from, c)
+		})
+		return
+	}
 	s.bring(c.At.Epoch, gaps[0], func(_ record.Page, err error) {
 		if s.copying = err == nil; s.copying {
 			s.log.sync(func() { s.copy(from, c) })
 		}
 	})
+}
+
+// mustNoteCopy reports whether a follower is about to fetch a last record that perhaps only the writer has. A later
+// recovery would otherwise take that record for one that may have been committed: see endsWithLoneRecord.
+func (s *Shard) mustNoteCopy(c peer.Copy) bool {
+	_, named := s.segment.On(s.log.ID())
+	mayFollow := c.At.Epoch > s.segment.Epoch || c.At == s.at() && named && s.segment.Writer().Node != s.log.ID()
+	return mayFollow && s.notedCopy != c.At.Epoch && s.log.Disk.Held(s.ID, c.At.Epoch).End() < c.Range.To &&
+		s.log.Map.ClusterVersion() >= api.ClusterVersion4 && s.log.store.MayAccept()
 }
 
 func (s *Shard) onCopied(from peer.Sender, c peer.Copy) {

@@ -22,13 +22,19 @@ func (s *Shard) hasSealedWriter() bool {
 	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
-// endsWithLoneRecord reports whether a planned epoch will follow a record that no follower had when it answered the seal.
+// endsWithLoneRecord reports whether a planned epoch will follow a record that no follower had when it was sealed.
 func (s *Shard) endsWithLoneRecord() bool {
 	r, planned := s.recovery, s.Info().Planned
-	hadIt := func(reply Reply) bool {
-		return reply.From.Node != s.segment.Writer().Node && reply.Held.End() >= r.tail.To
+	lone := r.tail.From < r.tail.To
+	for _, reply := range r.answers {
+		if reply.From.Node != s.segment.Writer().Node && reply.Held.End() >= r.tail.To {
+			if !reply.Copied {
+				return false
+			}
+			lone = true
+		}
 	}
-	return planned != nil && planned.Skipped > 0 && r.tail.From < r.tail.To && !slices.ContainsFunc(r.answers, hadIt)
+	return lone && planned != nil && planned.Skipped > 0
 }
 
 // mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.

@@ -93,6 +93,9 @@ type EpochStore interface {
 	MayAccept() bool
 	Accept(t shardmap.Takeover, saved func())
 	Accepted(record.ShardID, record.Epoch) *shardmap.Takeover
+	// NoteCopy and HasCopied keep, in the same way, that this node has copied an epoch's last records. See copy.go.
+	NoteCopy(shard record.ShardID, epoch record.Epoch, saved func())
+	HasCopied(shard record.ShardID, epoch record.Epoch) bool
 }
 
 // Config holds the log's limits.

@@ -68,6 +68,8 @@ type Shard struct {
 	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
 	troubleSince time.Duration
 	copying      bool
+	// notedCopy is the last epoch of which this boot has synced a note that it copies the tail.
+	notedCopy record.Epoch
 	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
 	// reclaimed counts the sets of checkpoints that have been looked at: see reclaim.go.

@@ -607,6 +607,9 @@ var All = append([]Mutant{
 	{"23vp", "the skip before a planned epoch is no part of a leap", []Edit{
 		{"protocol/shardmap/leaps.go", "first.Lone && ", "false && "},
 	}},
+	{"23vc", "a follower forgets that it has only copied the last record", []Edit{
+		{"protocol/shardlog/leaps.go", "if !reply.Copied {", "if true {"},
+	}},
 	{"23w", "a disk of the parent brings its checkpoints to a moved cluster", []Edit{
 		{"protocol/shardlog/reclaim.go", "!indexed || !known", "true || !indexed || !known"},
 	}},

@@ -197,6 +197,7 @@ var Stories = map[string]Test{
 	"23g":  story("TestOldMachinesThatStartBesideAMovedClusterStop"),
 	"23vk": story("TestTheTailOfADeposedWriterThatRestartedTakesNoLostOffset"),
 	"23vb": story("TestADeposedWriterHasStoredNothingAtTheNextEpochsOffsets"),
+	"23vc": story("TestAForgottenTakeoverResyncsItsCursorsThoughTheTailWasCopied"),
 	"23vp": story("TestAForgottenTakeoverOfAPlannedEpochResyncsItsCursors"),
 	"23vs": story("TestAMistakenVouchBesideADeposedWriterLeaps"),
 	"23vc": story("TestAMistakenVouchLeapsThoughTheCandidateWinsAtItsOwnSync"),

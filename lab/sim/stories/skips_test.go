@@ -60,41 +60,68 @@ func TestWritesBeyondTheBoundFollowTheNextCommit(t *testing.T) {
 }
 
 // A planned epoch opens before the shard can leap, and its start moves with the end that the deposed writer's tail gives.
+// forgetAPlannedTakeover has the writer plan a handover and crash with a tail. One follower then loses the epoch that followed, and the other is absent.
+func (s *story) forgetAPlannedTakeover(stranded int) (restored, absent *sim.Node, lost *api.Response) {
+	deposed, restored, absent := s.cast()
+	s.save("before")
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	epoch := s.Epoch(0)
+	s.Drop(all(from(deposed), records))
+	for range stranded {
+		s.offer(deposed, "stranded")
+	}
+	s.until(func() bool { return s.tail(deposed, epoch) == record.Offset(1+stranded) })
+	deposed.Terminate()
+	s.until(func() bool { return restored.Map().Shards[0].Planned != nil && deposed.Map().Shards[0].Planned != nil })
+	s.Run(10 * time.Millisecond)
+	old := restored.Disk.Clone()
+	deposed.Crash()
+	s.untilClosed(epoch)
+	lost = s.NewClientOf(absent).Append(orders, "lost").Must().Response
+	s.expect(lost.Offset == 1+shardmap.EpochSkip, "the forgotten epoch began at %d", lost.Offset)
+	restored.Crash()
+	restored.Disk = old
+	s.Heal()
+	return restored, absent, lost
+}
+
+func (s *story) expectResyncAfterAPlannedEpoch(lost *api.Response) {
+	s.t.Helper()
+	s.client = s.NewClient()
+	s.save("after")
+	s.expect(len(s.Map().Shards[0].Leaps) == 2, "the planned epoch did not open: %v", s.Map().Shards[0].Leaps)
+	w := s.client.Subscribe(watchFrom(lost))
+	s.Run(time.Second)
+	s.expect(w.Resyncs == 1, "the lost event's cursor got %d resyncs", w.Resyncs)
+	s.expectList(w.Events(), "after")
+}
+
 func TestAForgottenTakeoverOfAPlannedEpochResyncsItsCursors(t *testing.T) {
 	for name, stranded := range map[string]int{"the cursor is inside the skip": 3, "it is at the planned epoch's start": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{})
-			deposed, restored, absent := s.cast()
-			s.save("before")
-			s.Run(2 * time.Second)
-			s.WaivePromises()
-			epoch := s.Epoch(0)
-			s.Drop(all(from(deposed), records))
-			for range stranded {
-				s.offer(deposed, "stranded")
-			}
-			s.until(func() bool { return s.tail(deposed, epoch) == record.Offset(1+stranded) })
-			deposed.Terminate()
-			s.until(func() bool { return restored.Map().Shards[0].Planned != nil && deposed.Map().Shards[0].Planned != nil })
-			s.Run(10 * time.Millisecond)
-			old := restored.Disk.Clone()
-			deposed.Crash()
-			s.untilClosed(epoch)
-			lost := s.NewClientOf(absent).Append(orders, "lost").Must().Response
-			s.expect(lost.Offset == 1+shardmap.EpochSkip, "the forgotten epoch began at %d", lost.Offset)
-			restored.Crash()
-			restored.Disk = old
-			s.Heal()
+			_, absent, lost := s.forgetAPlannedTakeover(stranded)
 			s.vouch(s.cutPower(absent)...)
-			s.client = s.NewClient()
-			s.save("after")
-			s.expect(len(s.Map().Shards[0].Leaps) == 2, "the planned epoch did not open: %v", s.Map().Shards[0].Leaps)
-			w := s.client.Subscribe(watchFrom(lost))
-			s.Run(time.Second)
-			s.expect(w.Resyncs == 1, "the lost event's cursor got %d resyncs", w.Resyncs)
-			s.expectList(w.Events(), "after")
+			s.expectResyncAfterAPlannedEpoch(lost)
 		})
 	}
+}
+
+// The first recovery gives the follower the writer's tail, and the power fails again before its close.
+func TestAForgottenTakeoverResyncsItsCursorsThoughTheTailWasCopied(t *testing.T) {
+	s := begin(t, sim.Config{})
+	epoch := s.Epoch(0)
+	restored, absent, lost := s.forgetAPlannedTakeover(1)
+	running := s.cutPower(absent)
+	unanswered := s.Drop(func(m sim.Message) bool { return len(m.Copied) > 0 })
+	s.vouch(running...)
+	s.until(func() bool { return s.tail(restored, epoch) == 2 })
+	s.expect(restored.Map().Shards[0].Open().Epoch == epoch, "the first recovery has closed the epoch, so this story shows nothing")
+	running = s.cutPower(absent)
+	unanswered.Discard()
+	s.vouch(running...)
+	s.expectResyncAfterAPlannedEpoch(lost)
 }
 
 func TestTheEpochsOfAnIdleShardTakeNoRoom(t *testing.T) {
