@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -65,6 +66,7 @@ func (s *shard) park(session *Session, r *api.Request, arrived time.Duration, re
 	const overhead = 256
 	p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.set.host.Now(), arrived, reason}
 	s.parked = append(s.parked, p)
+	session.Trace(r.Id).Enter(latency.Parked)
 	s.set.parkedBytes += p.bytes
 	if r.Hedge && !s.hasHedges {
 		s.hasHedges, s.set.hedged = true, append(s.set.hedged, s)
