@@ -26,6 +26,7 @@
 
 - Without a quorum, a removal waits if its writer has counted the namespace since the last call-off or change of epoch, or has just taken the shard over.
 - A node that has yet to hear of a floor goes on showing those events until it does, as with retention.
+- A trim that is called off, or that meets a change of epoch or of namespaces, may be done in some shards only. If that brings the namespace within its quota, the others keep older events until the next trim.
 - Until an upgrade from 0.4.0 is finished, nothing calls a trim off.
 
 **Tests.** The simulator's checker no longer lets removed events excuse a trim, in any seed or story. The rule is `N3`, with four mutants. No model has quotas, and none was written for this. `TestRemovalsAndAQuotasTrimsDoNotStarveEachOther` and `TestAShardThatIsDownStopsNeitherDeletionsNorOtherShardsTrims` check progress.
