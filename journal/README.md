@@ -117,6 +117,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [The packages renew in batches, beside a twin](package-renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
+- [xDS inside the node](xds.md)
 
 ## Watches, groups and timers
 
@@ -161,6 +162,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [What status counts](what-status-counts.md)
+- [A node times a bounded sample of its requests by stage](why-is-it-slow.md)
 
 ## Code structure
 
@@ -184,7 +186,9 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## Other decisions
 
+- [A follower that can't keep up stays away for its probation](overloaded-followers.md)
 - [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
+- [A link with few requests has a short spacing](sparse-links.md)
 
 ## Superseded
 

@@ -32,14 +32,14 @@ var areas = []struct{ heading, names string }{
 	{"Disaster recovery", `confirming-a-recovery doubt-after-a-loss moving-disks notices-of-histories one-history-serves
 		rebuilding-the-epoch-store recovering-by-command standby`},
 	{"Leases, locks and discovery", `doubt fences instance-health large-services locks-are-queues names-in-dns
-		package-renewals renewing-in-batches stopping-a-locks-command`},
+		package-renewals renewing-in-batches stopping-a-locks-command xds`},
 	{"Watches, groups and timers", `acknowledged-batches consumer-groups group-recaps herd long-tasks prefix-subscriptions
 		timers who-serves-watches`},
 	{"Clients and APIs", `behind-a-load-balancer forwarding gateway grpc-batches grpc-standby idempotency-keys
 		late-keyed-attempts late-requests names one-front-end packages-for-other-languages pipelines producers-in-pipelines
 		relay sessions-over-framed-tcp the-go-clients-cost ways-in writes-say-what-they-replace`},
 	{"Security and operations", `authority-lapses formats-that-can-grow oldest-release plain-switches probes reading-input
-		seeing-tenants stamps tokens what-status-counts`},
+		seeing-tenants stamps tokens what-status-counts why-is-it-slow`},
 	{"Code structure", `cutting-the-node request-package state-machines`},
 	{"Testing, measuring and documents", `amended-promises checking-every-record ci-in-lanes comparing-with-rivals faults-without-root
 		heuristics modelling-recovery modelling-the-restart-check sweep the-manual thin-clients-and-the-floor`},

@@ -116,7 +116,7 @@ func New(given Config, w World) *Node {
 	n.watches = watch.New(n.host.Count, &n.host.Bulk)
 	n.watches.Latency = n.host.Latency
 	n.groups = dispatch.New(dispatch.World{
-		Now: w.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Latency: n.host.Latency, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
+		Now: w.Now, TimeOfDay: n.clock.Now, Count: n.host.Count, Bulk: &n.host.Bulk, Latency: n.host.Latency, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
 		Version: func() api.ClusterVersion { return n.host.Map.ClusterVersion() },
 	})
 	n.store = epochstore.New(epochstore.Config{
@@ -157,7 +157,7 @@ func (n *Node) makeClientPath(w World) {
 func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
 		n.log = n.shards.OpenLog(shardlog.Config{
-			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
+			PendingBytes: t.PendingBytes, KeptBytes: t.KeptBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
 			NoTakeovers: t.NoTakeovers,
 		})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -70,5 +71,32 @@ func TestAForgottenDeletionLeavesAPackThatTheFloorRestsIn(t *testing.T) {
 		for _, run := range runs[passed+1:] {
 			m.wantFound(run)
 		}
+	}
+}
+
+func TestADeletionLeavesAPackThatHasOnlyTheStreamsTimer(t *testing.T) {
+	t.Parallel()
+	runs := runsOfOwnStreams(20)
+	timer := record.Fields(nil).With(record.TagMachine, []byte(api.TimersMachine))
+	payload := runs[5].Records[0].Data()[:32]
+	for i, r := range runs[5].Records {
+		runs[5].Records[i] = record.Parts{Kind: record.Command, Name: "timed", Fields: timer, Data: r.Data()}.Encode()
+	}
+	m, _ := withOnePackOf(t, runs)
+	m.start()
+	m.awaitPacks()
+	m.awaitErasure(deletionOf("timed", runs[19].End()), payload)
+	m.wantFound(runs[6])
+}
+
+func TestADeletedCheckpointLeavesNoFileAndIsNoDamage(t *testing.T) {
+	m := newMachine(t)
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
+	m.await(func(done func()) { m.store.DeleteCheckpoint(0, done) })
+	for range 2 {
+		if next, files := m.store.Checkpointed(0), m.files(checkpointsDir, ""); next != 0 || len(files) > 0 || m.store.Damage() != 0 {
+			t.Fatalf("the checkpoint is at %d, the damage is %d, and %v are left", next, m.store.Damage(), files)
+		}
+		m.restart()
 	}
 }
