@@ -9,8 +9,9 @@
 | Every cursor at that start gets a resync | Reasoned. So would a watcher's after an ordinary power cut, just after a handover. |
 | The first recovery notes the lone record in the map before it copies | Reasoned. A rival of the forgotten takeover may have made the copy, and old disks forget its note with the takeover. |
 | The follower notes the copy only if the epoch has a plan | Reasoned. Its map may lack the plan, which can also reach the epoch store after the copy. |
-| **The follower syncs a note before it fetches the last record** | Chosen. The note is on the same disk as the record, and is kept as an accepted takeover is, until the epoch is closed. |
+| The follower syncs a note before it fetches any last record | Built. `TestATakeoverCostsAFewSyncs` failed, with 26.8 ms without a writer where it allows 18.5. |
+| **It does so only for a record that no follower had** | Chosen. The note is on the same disk as the record, and is kept as an accepted takeover is, until the epoch is closed. |
 
-**Cost.** One sync of the Raft log in a recovery that must fetch a follower's tail, for all of a turn's shards together. It was not timed on real nodes. An agreed takeover pays nothing, nor does a recovery in which the followers' shared tails arrive.
+**Cost.** One sync of the Raft log in a recovery that keeps records which only the writer has, for all of a turn's shards together. It was not timed on real nodes. A takeover from a dead writer pays nothing.
 
 **Test.** `TestAForgottenTakeoverResyncsItsCursorsThoughTheTailWasCopied` got no resync before. No model has planned epochs beside leaps.

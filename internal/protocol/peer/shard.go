@@ -144,4 +144,6 @@ type Agreement struct {
 type Copy struct {
 	At    At           `cbor:"1,keyasint"`
 	Range record.Range `cbor:"2,keyasint"`
+	// Lone says that perhaps only the writer had the last record. It needs api.ClusterVersion4.
+	Lone bool `cbor:"271,keyasint,omitempty"`
 }

@@ -15,7 +15,7 @@ import (
 
 // proposeClose queues the close for the next flush, if the next epoch has two replicas.
 func (s *Shard) proposeClose() {
-	r, replicas := s.recovery, s.successors()
+	r, replicas, planned := s.recovery, s.successors(), s.Info().Planned
 	if len(replicas) < 2 {
 		return
 	}
@@ -30,7 +30,7 @@ func (s *Shard) proposeClose() {
 	s.log.closes = append(s.log.closes, shardmap.Close{
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
 		Confirmed: r.confirmed, Sure: s.knownCommit(), LeapTo: s.leapTo(), WriterSealed: s.hasSealedWriter(),
-		Checkpointed: s.checkpointed(), Agreed: r.agreed != nil, Lone: s.endsWithLoneRecord(),
+		Checkpointed: s.checkpointed(), Agreed: r.agreed != nil, Lone: planned != nil && planned.Skipped > 0 && s.endsWithLoneRecord(),
 	})
 }
 

@@ -32,10 +32,11 @@ func (s *Shard) sendCopies(now time.Duration) {
 			targets = append(targets, replica.Node)
 		}
 	}
+	lone := s.log.Map.ClusterVersion() >= api.ClusterVersion4 && s.endsWithLoneRecord()
 	for i, node := range targets {
 		if !slices.Contains(r.holders, node) && !slices.Contains(targets[:i], node) {
 			e := s.log.ToNode(node, peer.Control)
-			e.Copies = append(e.Copies, peer.Copy{At: s.at(), Range: r.tail})
+			e.Copies = append(e.Copies, peer.Copy{At: s.at(), Range: r.tail, Lone: lone})
 		}
 	}
 }
@@ -86,12 +87,11 @@ func (s *Shard) copy(from peer.Sender, c peer.Copy) {
 func (s *Shard) mustNoteCopy(c peer.Copy) bool {
 	_, named := s.segment.On(s.log.ID())
 	mayFollow := c.At.Epoch > s.segment.Epoch || c.At == s.at() && named && s.segment.Writer().Node != s.log.ID()
-	return mayFollow && s.notedCopy != c.At.Epoch && s.log.Disk.Held(s.ID, c.At.Epoch).End() < c.Range.To &&
-		s.log.Map.ClusterVersion() >= api.ClusterVersion4 && s.log.store.MayAccept()
+	return c.Lone && mayFollow && s.notedCopy != c.At.Epoch && s.log.Disk.Held(s.ID, c.At.Epoch).End() < c.Range.To && s.log.store.MayAccept()
 }
 
 func (s *Shard) onCopied(from peer.Sender, c peer.Copy) {
-	if r := s.recovery; r != nil && r.decidedAt != 0 && c == (peer.Copy{At: s.at(), Range: r.tail}) {
+	if r := s.recovery; r != nil && r.decidedAt != 0 && c.At == s.at() && c.Range == r.tail {
 		s.addHolder(from.Node)
 	}
 }

@@ -22,9 +22,9 @@ func (s *Shard) hasSealedWriter() bool {
 	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
-// endsWithLoneRecord reports whether a planned epoch will follow a record that no follower had when it was sealed.
+// endsWithLoneRecord reports whether no follower that has answered had the last record when it was sealed.
 func (s *Shard) endsWithLoneRecord() bool {
-	r, planned := s.recovery, s.Info().Planned
+	r := s.recovery
 	lone := r.tail.From < r.tail.To
 	for _, reply := range r.answers {
 		if reply.From.Node != s.segment.Writer().Node && reply.Held.End() >= r.tail.To {
@@ -34,7 +34,7 @@ func (s *Shard) endsWithLoneRecord() bool {
 			lone = true
 		}
 	}
-	return lone && planned != nil && planned.Skipped > 0
+	return lone
 }
 
 // mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
