@@ -186,7 +186,8 @@ func (m *Member) linkLost(l *link) {
 
 func (m *Member) redirect() {
 	for _, seat := range m.seats {
-		if !seat.saving && (seat.stuck() || seat.needlessDetour()) {
+		// A member that leaves gives up a seat's acknowledgements only if it will learn whether they were committed.
+		if seat.stuck() && (!seat.saving || m.learnsOfCommits()) || seat.needlessDetour() && !seat.saving {
 			seat.close()
 		}
 	}

@@ -76,6 +76,16 @@ func (m *Member) awaitsCommit() bool {
 	return false
 }
 
+// learnsOfCommits is false while some stream's writer is of a release that doesn't say what is committed.
+func (m *Member) learnsOfCommits() bool {
+	for _, st := range m.streams {
+		if !st.confirms && st.handled > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // askAbout recaps those of the picked streams that the node writes, which then says what is committed.
 func (t *seat) askAbout(pick func(*memberStream) bool) {
 	// Until it has answered, the node may be of another history, in which the offsets are those of other events.

@@ -90,7 +90,9 @@ type Consumer struct {
 	Mute bool
 	// Handled has the events that have succeeded, in order, and Gaps counts the notices.
 	Handled []*api.Entry
-	Gaps    int
+	// Leaves counts those that have ended.
+	Leaves int
+	Gaps   int
 	// Err is why it has stopped for good, unless it was told to.
 	Err error
 
@@ -315,6 +317,7 @@ func (k *Consumer) Leave() {
 				if errors.Is(m.Err(), clientcore.ErrClosed) && !m.resuming && cl.cluster.Now()-began < timing.LongestLeave-drift {
 					m.checker.Left()
 				}
+				k.Leaves++
 				m.lease.Abandon()
 				cl.Deregister(m.lease.Registration)
 			})

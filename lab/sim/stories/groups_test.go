@@ -36,8 +36,9 @@ func beginGroup(t *testing.T, config sim.Config, parkAfter uint32, members int) 
 	return s
 }
 
-func (s *groupStory) join() *sim.Consumer {
-	machine := s.NewClient()
+func (s *groupStory) join() *sim.Consumer { return s.joinFrom(s.NewClient()) }
+
+func (s *groupStory) joinFrom(machine *sim.Client) *sim.Consumer {
 	k := machine.NewConsumer(s.group)
 	k.Concurrency, s.members, s.machines = jobStreams, append(s.members, k), append(s.machines, machine)
 	k.Start()
@@ -140,6 +141,24 @@ func TestALeaveWaitsForAWriterThatIsSlowToHearIt(t *testing.T) {
 			s.Run(time.Second)
 			s.join()
 			s.AwaitConsumed(s.group)
+			_, times := s.handlers("a")
+			s.expect(times == jobStreams, "the leaver's last events were repeated: %d were handled", times)
+		})
+	}
+}
+
+func TestALeaveGoesRoundARelayThatFreezes(t *testing.T) {
+	for frozen := range 5 {
+		t.Run(fmt.Sprint(frozen), func(t *testing.T) {
+			s := beginGroup(t, sim.Config{Nodes: 5, Shards: 8}, 0, 0)
+			s.joinFrom(s.NewClientBehindBalancer(true))
+			s.Run(2 * time.Second)
+			s.round("a", 100*time.Millisecond)
+			s.Nodes[frozen].Pause()
+			s.members[0].Leave()
+			s.RunUntil(2*time.Second, func() bool { return s.members[0].Leaves == 1 })
+			s.join()
+			s.round("b", 2*time.Second)
 			_, times := s.handlers("a")
 			s.expect(times == jobStreams, "the leaver's last events were repeated: %d were handled", times)
 		})
