@@ -11,7 +11,8 @@
 //
 // The client sends one packet in each T, and waits for an answer before it sends the next
 // (clientcore/gate.go). The node holds its answers until it has all of that packet's, and
-// sends them with the deliveries that have gathered (link.go). It holds nothing for over 2T.
+// sends them with the deliveries that have gathered (link.go). Answers that miss their exchange share
+// one packet in each T. It holds nothing for over 2T.
 //
 // To everything else, a held message is one that the network has delayed. So nothing here is needed for safety.
 package exchange
@@ -59,7 +60,7 @@ func (s *Schedule) Flush(now time.Duration) (next time.Duration) {
 		if l.due > now && s.spacing > 0 {
 			return l.due
 		}
-		l.release()
+		l.release(now)
 	}
 	return 0
 }

@@ -25,9 +25,9 @@ type Link struct {
 	// askedIn is the schedule's count of flushes at the last request.
 	askedIn uint64
 
-	// awaited has the requests of the present exchange that have had no answer. prompt has
-	// those whose answers don't wait: they have missed their exchange, or belong to none.
-	awaited, prompt requests
+	// awaited has the requests of the present exchange that have had no answer. late has those that have
+	// missed their exchange, and prompt those that belong to none, whose answers don't wait.
+	awaited, late, prompt requests
 	// open is set from an exchange's first request until its answers are released, and openedAt is the end of that request's turn.
 	open     bool
 	openedAt time.Duration
@@ -36,6 +36,9 @@ type Link struct {
 	holding, urgent bool
 	heldBytes       int
 	heldAt          time.Duration
+	// overdue is set while it holds a late answer. That waits only until a spacing after releasedAt, which ended the last packet.
+	overdue    bool
+	releasedAt time.Duration
 
 	touched bool
 	// due is 0 unless the link is in the schedule's heap, at index.
@@ -73,7 +76,7 @@ func (l *Link) Join(s *Schedule, conn Conn) { l.schedule, l.conn = s, conn }
 // Leave releases what is held, and holds no more.
 func (l *Link) Leave() {
 	if l.schedule != nil {
-		l.release()
+		l.release(0)
 		l.schedule = nil
 	}
 }
@@ -98,11 +101,12 @@ func (l *Link) Asked(r *api.Request) {
 	case r.IsFlowControl(), r.WaitsForExchange() && !r.BeginsExchange(): // Any answer is held as a delivery is.
 		return
 	}
-	l.awaited.add(requests{1, r.Id})
 	if !r.BeginsExchange() {
 		l.stopAwaiting() // Its answer could not be told from those of the earlier requests.
+		l.prompt.add(requests{1, r.Id})
 		return
 	}
+	l.awaited.add(requests{1, r.Id})
 	l.open = true
 	l.touch()
 }
@@ -125,17 +129,19 @@ func (l *Link) Sending(id uint64, bytes int) {
 	l.touch()
 	switch {
 	case spacing == 0:
-		l.awaited, l.prompt = requests{}, requests{}
+		l.awaited, l.late, l.prompt = requests{}, requests{}, requests{}
 		l.urgent = true
 	case l.awaited.take(id):
 	case id == 0 || l.prompt.take(id): // The former is news, such as routes.
 		l.urgent = true
+	case l.late.take(id):
+		l.overdue = true
 	}
 }
 
-// stopAwaiting ends the exchange. Its remaining answers leave as they come.
+// stopAwaiting ends the exchange. Its remaining answers are late.
 func (l *Link) stopAwaiting() {
-	l.prompt.add(l.awaited)
+	l.late.add(l.awaited)
 	l.awaited, l.open, l.openedAt = requests{}, false, 0
 }
 
@@ -158,10 +164,14 @@ func (l *Link) plan(now time.Duration) {
 		return
 	}
 	l.heldAt = cmp.Or(l.heldAt, now)
-	if due := l.dueAt(); due > now {
+	due := l.dueAt()
+	if l.overdue {
+		due = min(due, l.releasedAt+l.told)
+	}
+	if due > now {
 		l.schedule.holding.set(l, due)
 	} else {
-		l.release()
+		l.release(now)
 	}
 }
 
@@ -180,11 +190,12 @@ func (l *Link) dueAt() time.Duration {
 }
 
 // release sends what is held, and ends the exchange.
-func (l *Link) release() {
+func (l *Link) release(now time.Duration) {
 	l.schedule.holding.remove(l)
 	if l.holding {
 		l.conn.Release()
+		l.releasedAt = now
 	}
 	l.stopAwaiting()
-	l.holding, l.urgent, l.heldBytes, l.heldAt = false, false, 0, 0
+	l.holding, l.urgent, l.overdue, l.heldBytes, l.heldAt = false, false, false, 0, 0
 }

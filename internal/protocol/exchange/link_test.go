@@ -101,6 +101,23 @@ func TestWhenResponsesLeave(t *testing.T) {
 			r.pass(50 * ms)
 			r.answer(2, ackBytes)
 		}, []packet{{spacing, []uint64{3}}, {50 * ms, []uint64{2}}}},
+		"together, if several miss their exchange": {spacing, func(r *rig) {
+			r.append(2, 3, 4)
+			r.answer(2, ackBytes)
+			r.pass(spacing + ms)
+			r.answer(3, ackBytes)
+			r.pass(ms)
+			r.answer(4, ackBytes)
+		}, []packet{{spacing, []uint64{2}}, {2 * spacing, []uint64{3, 4}}}},
+		"with a pong, and not those that were asked before its ping": {spacing, func(r *rig) {
+			r.append(2, 3)
+			r.Asked(&api.Request{Id: 4, Ping: true})
+			r.answer(4, ackBytes)
+			r.pass(ms)
+			r.answer(2, ackBytes)
+			r.pass(ms)
+			r.answer(3, ackBytes)
+		}, []packet{{0, []uint64{4}}, {spacing, []uint64{2, 3}}}},
 		"without waiting for a parked hedge": {spacing, func(r *rig) {
 			r.Asked(&api.Request{Id: 2, Write: new(api.Write), Hedge: true})
 			r.append(3)
