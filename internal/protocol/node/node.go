@@ -284,7 +284,7 @@ func (n *Node) Flush() (next time.Duration) {
 	}
 	next = min(next, cmp.Or(n.sessions.PushRoutes(now), next))
 	n.flushRelay()
-	n.targets.Flush() // Last, since all of the above may answer a forwarded request.
+	next = min(next, cmp.Or(n.targets.Flush(n.sessions.Spacing().Now()), next)) // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
 	n.sessions.ReleaseAnswers(now)
 	next = min(next, cmp.Or(n.host.Bulk.Due(now), next))

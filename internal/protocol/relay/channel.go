@@ -55,8 +55,8 @@ type channel struct {
 	// These are running totals of weight: what this end has sent and the other has
 	// acknowledged, and what this end has received and acknowledged.
 	sent, sentAcked, received, receivedAcked uint64
-	// due is set if a batch must go even without messages.
-	due bool
+	// due is set if a batch must go even without messages, and hurried if the next messages can't wait for the spacing.
+	due, hurried bool
 
 	// sentAt and heardAt are on channels.clock, and peerClock is the other end's latest SentAt.
 	sentAt, heardAt, peerClock time.Duration
@@ -73,6 +73,7 @@ func (c *channel) send(m peer.Forwarded) {
 	if c.closed {
 		return
 	}
+	c.hurry(&m)
 	c.queue.push(m)
 	c.countQueued(&m, 1)
 }
@@ -152,6 +153,7 @@ func (c *channel) flush() {
 		Lane: c.lane, From: c.id, To: c.peerID, Number: c.nextOut, Received: c.received, SentAt: h.Now(), Messages: messages,
 	})
 	c.due, c.sentAt, c.receivedAcked = false, c.channels.clock, c.received
+	c.hurried = c.hurried && len(messages) == 0
 	if c.peerID != 0 {
 		c.nextOut++
 	}

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -18,6 +17,9 @@ type channels struct {
 	byID map[uint64]*channel
 	// clock stops while the node doesn't run, since it hears nobody then.
 	clock, lastTick time.Duration
+	// steps counts those of the spacing, and steppedAt is when the last was. See spacing.go.
+	steps     uint64
+	steppedAt time.Duration
 }
 
 func (cs *channels) init(h *host.Host, inflow Inflow) {
@@ -68,13 +70,5 @@ func (cs *channels) tick(now time.Duration) {
 	cs.clock, cs.lastTick = cs.clock+min(now-cs.lastTick, timing.LongestTick), now
 	for _, c := range cs.all {
 		c.tick()
-	}
-}
-
-// flush puts a batch for each channel that has something to say in the host's outbox.
-func (cs *channels) flush() {
-	cs.all = slices.DeleteFunc(cs.all, func(c *channel) bool { return c.closed })
-	for _, c := range cs.all {
-		c.flush()
 	}
 }

@@ -79,8 +79,6 @@ type Relay struct {
 	answers reuse.Slab[Answer]
 
 	exchanges exchange.Schedule
-	// batchedAt is when all channels were last flushed.
-	batchedAt time.Duration
 	// someAppend is for noteAppend.
 	someAppend api.Request
 
@@ -138,7 +136,7 @@ func (r *Relay) Flush() (next time.Duration) {
 	}
 	r.dropFrozenWrites(now)
 	r.reportRead()
-	batchAt, releaseAt := r.flushChannels(now), r.exchanges.Flush(now)
+	batchAt, releaseAt := r.flush(r.outlook.Spacing), r.exchanges.Flush(now)
 	r.host.Flush(r.world.Send)
 	if len(r.all) == 0 {
 		return releaseAt

@@ -25,6 +25,8 @@ type pair struct {
 	relay  *Relay
 	target *Targets
 	now    time.Duration
+	// spacing is both nodes'.
+	spacing time.Duration
 	// sent is what the relay has sent since the last flush.
 	sent []peer.Batch
 	// conns has the target's connections, by token.
@@ -64,7 +66,7 @@ func (p *pair) observe(reachable bool) {
 		return health.Member{Member: shardmap.Member{ID: id, Addr: addr}, Reachable: reachable}
 	}
 	view := &health.View{Self: 1, Members: []health.Member{member(1, "relay", true), member(2, "target", reachable), member(3, "third", true)}}
-	p.relay.Observe(Outlook{From: peer.Sender{Node: 1, Boot: 1, Addr: "relay"}, View: view, FreshUntil: p.now + timing.LongFreeze})
+	p.relay.Observe(Outlook{From: peer.Sender{Node: 1, Boot: 1, Addr: "relay"}, View: view, FreshUntil: p.now + timing.LongFreeze, Spacing: p.spacing})
 }
 
 // flushRelay returns the batches that the relay sends.
@@ -76,7 +78,7 @@ func (p *pair) flushRelay() []peer.Batch {
 
 // flushTarget ends a turn, and returns its batches as they arrive.
 func (p *pair) flushTarget() (batches []peer.Batch) {
-	p.target.Flush()
+	p.target.Flush(p.spacing)
 	p.target.host.Flush(func(_ string, _ peer.Lane, e *peer.Envelope) {
 		arrived, err := peer.Decode(e.Encode(nil))
 		if err != nil {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -8,10 +9,14 @@ import (
 )
 
 // While packets or CPU are scarce, the node has a spacing, T (package exchange). The relay then holds each
-// client's answers for its exchange, as the node does with its own, and sends its batches further apart.
+// client's answers for its exchange, as the node does with its own, and both ends of its channels send their batches
+// further apart. In a large cluster those would be most of a node's packets, since it has six ends for each other member.
 
-// batchesPerSpacing is how many batches of writes or reads a channel sends in each T. Renewals never wait.
-const batchesPerSpacing = 6
+const (
+	// A channel sends a batch at the steps of T that are its turn, or once it has fullBatchBytes.
+	stepsPerSpacing = 6
+	fullBatchBytes  = 64 << 10
+)
 
 // A heldConn is the exchange.Conn of a caller.
 type heldConn struct {
@@ -55,21 +60,29 @@ func (c *Caller) noteAppend(a *Append) {
 	c.exchanges.Asked(r)
 }
 
-// flushChannels returns when it will send what it has held back, or 0.
-func (r *Relay) flushChannels(now time.Duration) (next time.Duration) {
-	due := r.batchedAt + r.outlook.Spacing/batchesPerSpacing
-	if now >= due {
-		r.batchedAt = now
-		r.flush()
-		return 0
+// hasTurn gives every step to writes, which have the longest way to go within an exchange, and every second one to the rest.
+func (c *channel) hasTurn(step uint64) bool { return c.lane == peer.ForwardedWrites || step%2 == 0 }
+
+// hurry has the channel's next batch leave at once, if m is about a failure or may be holding up a watch.
+func (c *channel) hurry(m *peer.Forwarded) {
+	r := m.Request
+	c.hurried = c.hurried || r != nil && (r.Ping || r.Hedge || r.Credit > 0)
+}
+
+// flush puts a batch in the host's outbox for each channel whose turn it is.
+// It returns when it may send what it has held back, or 0.
+func (cs *channels) flush(spacing time.Duration) (next time.Duration) {
+	now, step := cs.host.Now(), spacing/stepsPerSpacing
+	stepping := now >= cs.steppedAt+step
+	if stepping {
+		cs.steppedAt, cs.steps = now, cs.steps+1
 	}
-	for _, c := range r.all {
-		switch {
-		case c.closed:
-		case c.kind() == peer.ForwardedRenewals:
+	cs.all = slices.DeleteFunc(cs.all, func(c *channel) bool { return c.closed })
+	for _, c := range cs.all {
+		if step == 0 || c.due || c.hurried || c.queued >= fullBatchBytes || stepping && c.hasTurn(cs.steps) {
 			c.flush()
-		case c.queue.count > 0:
-			next = due
+		} else if c.queue.count > 0 {
+			next = cs.steppedAt + step
 		}
 	}
 	return next

@@ -3,6 +3,7 @@ package relay
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
@@ -73,8 +74,8 @@ func (t *Targets) Receive(addr string, b *peer.Batch) {
 // Tick keeps the channels alive, and ends those that are silent.
 func (t *Targets) Tick() { t.tick(t.host.Now()) }
 
-// Flush puts the answers in the host's outbox.
-func (t *Targets) Flush() { t.flush() }
+// Flush puts the answers in the host's outbox, as far as the node's spacing allows. It returns when it must be called again, or 0.
+func (t *Targets) Flush(spacing time.Duration) (next time.Duration) { return t.flush(spacing) }
 
 // targetEnd is the end of a channel that accepted it.
 type targetEnd struct {
@@ -122,6 +123,7 @@ func (e *targetEnd) takeOne(c *channel, m *peer.Forwarded) {
 	case m.Append.Encoded != nil:
 		s.session.HandleAppend(m.Append)
 	case m.Request != nil:
+		c.hurry(m)
 		s.session.Handle(m.Request)
 	case m.Close:
 		s.session.Close()
