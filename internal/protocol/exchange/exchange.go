@@ -11,8 +11,8 @@
 //
 // The client sends one packet in each T, and waits for an answer before it sends the next
 // (clientcore/gate.go). The node holds its answers until it has all of that packet's, and
-// sends them with the deliveries that have gathered (link.go). Answers that miss their exchange share
-// one packet in each T. It holds nothing for over 2T.
+// sends them with the deliveries that have gathered (link.go). A relayed client's answers that miss their
+// exchange share one packet in each T. It holds nothing for over 2T.
 //
 // To everything else, a held message is one that the network has delayed. So nothing here is needed for safety.
 package exchange

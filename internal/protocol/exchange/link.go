@@ -135,7 +135,8 @@ func (l *Link) Sending(id uint64, bytes int) {
 	case id == 0 || l.prompt.take(id): // The former is news, such as routes.
 		l.urgent = true
 	case l.late.take(id):
-		l.overdue = true
+		// A relayed client has so many requests, with so long a way, that most may be late. For others, holding saves too little.
+		l.overdue, l.urgent = true, l.urgent || !l.density.exempt
 	}
 }
 

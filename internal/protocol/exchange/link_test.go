@@ -101,7 +101,8 @@ func TestWhenResponsesLeave(t *testing.T) {
 			r.pass(50 * ms)
 			r.answer(2, ackBytes)
 		}, []packet{{spacing, []uint64{3}}, {50 * ms, []uint64{2}}}},
-		"together, if several miss their exchange": {spacing, func(r *rig) {
+		"together, if several of a relayed client's miss their exchange": {spacing, func(r *rig) {
+			r.Share()
 			r.append(2, 3, 4)
 			r.answer(2, ackBytes)
 			r.pass(spacing + ms)
@@ -110,6 +111,7 @@ func TestWhenResponsesLeave(t *testing.T) {
 			r.answer(4, ackBytes)
 		}, []packet{{spacing, []uint64{2}}, {2 * spacing, []uint64{3, 4}}}},
 		"with a pong, and not those that were asked before its ping": {spacing, func(r *rig) {
+			r.Share()
 			r.append(2, 3)
 			r.Asked(&api.Request{Id: 4, Ping: true})
 			r.answer(4, ackBytes)
