@@ -100,6 +100,8 @@ type EpochStore interface {
 type Config struct {
 	// PendingBytes bounds what this node has numbered and not yet committed.
 	PendingBytes int
+	// KeptBytes bounds what it holds on to for followers that are behind.
+	KeptBytes int
 	// DedupEntries bounds each shard's table of past writes.
 	DedupEntries int
 	// MaxKeys bounds each shard's idempotency keys, which are kept for at least KeyLifetime.
@@ -309,6 +311,7 @@ func (l *Log) sweep(now time.Duration) {
 		lane.sharedBytes = 0
 	}
 	l.reclaimCheckpoints()
+	l.shards[l.sweeps%len(l.shards)].eraseTimersIfDue()
 	budget := checkpointBytesPerSweep
 	// Starting somewhere new each time shares the checkpoints fairly.
 	first := sort.Search(len(l.own), func(i int) bool { return int(l.own[i].ID) >= l.sweeps%len(l.shards) })
