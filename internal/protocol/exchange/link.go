@@ -26,8 +26,8 @@ type Link struct {
 	askedIn uint64
 	density density
 
-	// awaited has the requests of the present exchange that have had no answer. late has those that have
-	// missed their exchange, and prompt those that belong to none, whose answers don't wait.
+	// awaited has the requests of the present exchange that have had no answer. prompt has those whose answers
+	// don't wait: they have missed their exchange, or belong to none. late has a relayed client's that have missed it.
 	awaited, late, prompt requests
 	// open is set from an exchange's first request until its answers are released, and openedAt is the end of that request's turn.
 	open     bool
@@ -139,14 +139,18 @@ func (l *Link) Sending(id uint64, bytes int) {
 	case id == 0 || l.prompt.take(id): // The former is news, such as routes.
 		l.urgent = true
 	case l.late.take(id):
-		// A relayed client has so many requests, with so long a way, that most may be late. For others, holding saves too little.
-		l.overdue, l.urgent = true, l.urgent || !l.density.exempt
+		l.overdue = true
 	}
 }
 
-// stopAwaiting ends the exchange. Its remaining answers are late.
+// stopAwaiting ends the exchange. Its remaining answers leave as they come, unless the client is relayed.
+// That has so many requests, with so long a way, that most of them may miss their exchange.
 func (l *Link) stopAwaiting() {
-	l.late.add(l.awaited)
+	if l.density.exempt {
+		l.late.add(l.awaited)
+	} else {
+		l.prompt.add(l.awaited)
+	}
 	l.awaited, l.open, l.openedAt = requests{}, false, 0
 }
 
