@@ -54,3 +54,9 @@ Eight nodes now serve 1.6 times what they did, on another set of machines. Twice
 - A relayed client sent 300 segments a second at twice the load, 225 at four times, and 128 with the spacing at its limit of 100 ms. The spacing should have left it about 25.
 - The balancer did give the hottest stream's shard a node with only six others.
 - Two more runs gave no figures. Two of the floor's servers ended at seven times the load, for a cause that we didn't look for, and one cluster was founded before all its nodes had started.
+
+**Those counts of segments are about twice too high.** They are the kernel's for the whole machine, and the tunnel itself runs over TCP. We took the clients' links for the cause, wrongly. Counted by connection on one machine, a relayed client did keep to the spacing, and the relays' channels between nodes had eight times as many packets.
+
+## The fourth question
+
+Both ends of a channel now [keep to the spacing](../relay.md), and an overload moves followers less. **How much more do the same 25 machines carry at 503cc0ce, and which connections have the packets now?**
