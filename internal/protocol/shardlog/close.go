@@ -15,7 +15,7 @@ import (
 
 // proposeClose queues the close for the next flush, if the next epoch has two replicas.
 func (s *Shard) proposeClose() {
-	r, replicas, planned := s.recovery, s.successors(), s.Info().Planned
+	r, replicas := s.recovery, s.successors()
 	if len(replicas) < 2 {
 		return
 	}
@@ -27,6 +27,7 @@ func (s *Shard) proposeClose() {
 	if len(s.log.closes) == 0 {
 		s.log.closesSince = s.log.Now()
 	}
+	planned := s.Info().Planned
 	s.log.closes = append(s.log.closes, shardmap.Close{
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
 		Confirmed: r.confirmed, Sure: s.knownCommit(), LeapTo: s.leapTo(), WriterSealed: s.hasSealedWriter(),
