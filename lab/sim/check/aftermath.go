@@ -12,13 +12,14 @@ import (
 	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
-// aftermath checks D1 to D4, which hold even after more disks are lost than the cluster can bear. There is no one
+// aftermath checks D1 to D5, which hold even after more disks are lost than the cluster can bear. There is no one
 // true log then, so it goes by what clients were told:
 //
 //	D1  no position is given to two records, and no unsure record passes for a sure one
 //	D2  a reader gets every event that anyone was told of, or is told of a loss or of a sure removal
 //	D3  no value goes back in silence, until an operator confirms the state
 //	D4  nothing ages out until the operator confirms the recovery
+//	D5  no timer fires until then, nor one that had ended, until the operator confirms the state
 type aftermath struct {
 	*ledger
 	// told has each shard's records that were committed before the disaster, or shown or acknowledged since, in order.
@@ -35,6 +36,10 @@ type aftermath struct {
 	confirmed bool
 	// agedAt has each shard's Aged as each recovery found it.
 	agedAt map[uint64][]record.Offset
+	// confirmedRecoveries has those that an operator has asked to confirm.
+	confirmedRecoveries map[uint64]bool
+	// endedTimers has the record that ended each timer before the disaster, unless another is like it.
+	endedTimers map[timerEvent]*entry
 }
 
 type acknowledged struct {
@@ -60,6 +65,7 @@ func (c *Checker) WaiveLost() {
 	a := &aftermath{
 		ledger: c.ledger, told: make([][]*entry, c.ledger.Shards), removals: map[string][]record.Entry{},
 		revisions: map[string][]acknowledged{}, agedAt: map[uint64][]record.Offset{}, before: c.ledger.newest,
+		confirmedRecoveries: map[uint64]bool{}, endedTimers: c.timers.ended(),
 	}
 	for id, s := range c.ledger.shards {
 		a.told[id] = slices.Clone(s.log)

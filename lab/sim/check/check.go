@@ -21,7 +21,7 @@
 //	G1-G4   groups.go   a group skips nothing, keeps each stream's order, and gives it to one member
 //	G6-G8   tasks.go    attempts and delays are true, and a member that drains begins nothing
 //	T1-T5   timers.go   a timer fires once and never early, unless it is cancelled, replaced or deleted
-//	D1-D4   aftermath.go after a disaster, nothing lost or unsure passes for sure
+//	D1-D5   aftermath.go after a disaster, nothing lost or unsure passes for sure
 //
 // Each is checked twice where it can be: on the wire, which tests the nodes, and
 // where the client library reports to its caller, which tests the session too.
@@ -116,7 +116,9 @@ func (c *Checker) Queued(run record.Run) {
 		c.timers.queued(run)
 	} else if a := c.ledger.aftermath; a != nil {
 		for i, r := range run.Records {
-			a.numberedOne(record.Entry{Epoch: run.Epoch, Offset: run.First + record.Offset(i), Record: r})
+			e := record.Entry{Epoch: run.Epoch, Offset: run.First + record.Offset(i), Record: r}
+			a.numberedOne(e)
+			a.firedOne(run.Shard, e)
 		}
 	}
 }
@@ -170,6 +172,9 @@ type Exchange struct {
 // Sent notes that a client has sent a request.
 func (c *Checker) Sent(r *api.Request) *Exchange {
 	x := &Exchange{checker: c, request: r, shard: record.ShardID(r.Shard), sent: c.ledger.Now()}
+	if a := c.ledger.aftermath; a != nil && r.Admin.GetConfirmRecovery() != 0 {
+		a.confirmedRecoveries[r.Admin.ConfirmRecovery] = true
+	}
 	switch {
 	case r.Write != nil:
 		c.saved.attempted(x.shard, r.Write)

@@ -65,6 +65,9 @@ func newTimers(l *ledger) *timers {
 // TimerCalled notes that a client was asked to change a timer.
 func (c *Checker) TimerCalled(w *api.Write, clocks Clocks) {
 	c.timers.clocks = clocks
+	if a, change := c.ledger.aftermath, new(api.TimerChange); a != nil && change.UnmarshalVT(w.Command.Args) == nil {
+		delete(a.endedTimers, timerEvent{w.Name, change.Id, string(change.Data)})
+	}
 	s := setting{w.Name, string(w.Command.Args)}
 	if now, agree := clocks(); agree && c.timers.calledAt[s].IsZero() {
 		c.timers.calledAt[s] = now
@@ -165,6 +168,39 @@ func (c *timers) fired(e *entry, stream, id string) {
 		c.failf("T2", "%v is dated %d ms before the time of %v", e, early, t)
 	}
 	c.end(stream, id, e)
+}
+
+// A timerEvent is what an event shows of its timer.
+type timerEvent struct{ stream, id, data string }
+
+// ended returns the record that last ended a timer, for each event that no pending one would have.
+func (c *timers) ended() map[timerEvent]*entry {
+	ended := map[timerEvent]*entry{}
+	for _, t := range slices.Concat(c.all...) {
+		if event := (timerEvent{t.stream, t.Id, string(t.Data)}); t.ended != nil {
+			ended[event] = t.ended
+		} else {
+			delete(ended, event)
+		}
+	}
+	return ended
+}
+
+// firedOne checks D5 for a record that has reached a disk. It may be the copy of an old one.
+func (a *aftermath) firedOne(shard record.ShardID, e record.Entry) {
+	id, fired := e.Record.Timer()
+	if !fired || a.newest == nil {
+		return
+	}
+	event, s := &entry{Entry: e, shard: shard}, a.newest.Shards[shard]
+	isNew := e.Epoch == s.Open().Epoch && e.Epoch > s.RebuiltIn
+	if recovery := a.newest.UnconfirmedRecovery(); recovery != 0 && !a.confirmedRecoveries[recovery] && isNew {
+		a.failf("D5", "%v is the event of the timer %q, though the recovery is not confirmed", event, id)
+	}
+	end := a.endedTimers[timerEvent{string(e.Record.Name()), string(id), string(e.Record.Data())}]
+	if end != nil && !a.confirmed && e.Epoch >= end.Epoch && e.Offset > end.Offset {
+		a.failf("D5", "%v is the event of the timer %q, which %v had ended, and the state is not confirmed", event, id, end)
+	}
 }
 
 // listed checks one page. The log is committed up to its position.

@@ -27,6 +27,8 @@ var Stories = map[string]Test{
 	"18u": story("TestAWatchThatHasMissedMoreThanItsStandbySendsSubscribesAgain"),
 	"18v": story("TestAWatchGoesOnAtTheSuccessor"),
 	"18j": story("TestALargeListMayComeToAHedge"),
+	"D5a": story("TestATimerWhoseCancellationWasLostWaitsForTheOperator"),
+	"D5b": story("TestATimerWhoseCancellationWasLostWaitsForTheOperator"),
 	"25a": story("TestAnUnsureTrimOrDeletionRemovesNothing"),
 	"25b": story("TestStateFromBeforeALossIsRefusedUntilItIsConfirmed"),
 	"25c": story("TestNoLockIsGrantedAfterALossUntilItsTTLIsStated"),

@@ -29,4 +29,10 @@ var ofTimers = []Mutant{
 	{"T6", "a timer that is set for a time which has passed never fires", []Edit{
 		{"protocol/timers/due.go", "\t\td.behind = append(d.behind, p)\n", ""},
 	}},
+	{"D5a", "timers fire before a recovery is confirmed", []Edit{
+		{"protocol/shard/timers.go", "s.stateIsUnconfirmed() || m.UnconfirmedRecovery() != 0", "false"},
+	}},
+	{"D5b", "timers fire in a state that has lost records", []Edit{
+		{"protocol/shard/timers.go", "s.stateIsUnconfirmed() || ", ""},
+	}},
 }

@@ -34,6 +34,9 @@ func TestATimerWhoseCancellationWasLostWaitsForTheOperator(t *testing.T) {
 	s.expectOverdue(2, "confirm-recovery")
 	s.expectError(s.client.LookupWith(0, request.TimerListing("", "", "", 10, false)), clientcore.ErrLost)
 	s.expectList(s.pendingTimers(), "cancelled?", "wanted?")
+	s.order(&api.Admin{ConfirmRecovery: s.Map().UnconfirmedRecovery()}) // That says nothing of the state.
+	s.Run(time.Second)
+	s.expectList(s.sureEvents())
 
 	s.client.Write(sim.TimerCancellation(orders, "cancelled")).Must()
 	s.confirmRecovery()
