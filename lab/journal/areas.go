@@ -23,8 +23,8 @@ var areas = []struct{ heading, names string }{
 		pushing-routes reacting standbys-and-the-alarm suspicion-timeout the-clients-rush the-longer-failover`},
 	{"Speed and scale", `appends-without-allocations closed-loops cost-of-a-round datagrams dividing-the-turn go-scheduler
 		pacing-by-need prefetching rounds scaling-out several-loops short-of-cpu ten-times-harborline where-the-time-goes`},
-	{"Overload and limits", `bounding-a-shards-state budgets exchanges one-budget pacing-writes renewals-behind-appends
-		shedding two-rules-for-room`},
+	{"Overload and limits", `bounding-a-shards-state budgets exchanges one-budget overloaded-followers pacing-writes
+		renewals-behind-appends shedding sparse-links two-rules-for-room`},
 	{"Storage, retention and repair", `cheap-packing homes-by-bytes limit-and-tenants long-runs namespaces pack-format
 		quick-repair recycled-log-files removing-records repair-and-room scrub-period steady-packing trimming-by-exact-counts`},
 	{"Backups and the archive", `archive archive-eras archive-trash backup backup-at-one-moment backups-that-keep-up
@@ -32,7 +32,7 @@ var areas = []struct{ heading, names string }{
 	{"Disaster recovery", `confirming-a-recovery doubt-after-a-loss moving-disks notices-of-histories one-history-serves
 		rebuilding-the-epoch-store recovering-by-command standby`},
 	{"Leases, locks and discovery", `doubt fences instance-health large-services locks-are-queues names-in-dns
-		package-renewals renewing-in-batches stopping-a-locks-command`},
+		package-renewals renewing-in-batches stopping-a-locks-command xds`},
 	{"Watches, groups and timers", `acknowledged-batches consumer-groups group-recaps herd long-tasks prefix-subscriptions
 		timers who-serves-watches`},
 	{"Clients and APIs", `behind-a-load-balancer forwarding gateway grpc-batches grpc-standby idempotency-keys

@@ -101,6 +101,25 @@ func TestWhenResponsesLeave(t *testing.T) {
 			r.pass(50 * ms)
 			r.answer(2, ackBytes)
 		}, []packet{{spacing, []uint64{3}}, {50 * ms, []uint64{2}}}},
+		"together, if several of a relayed client's miss their exchange": {spacing, func(r *rig) {
+			r.Share()
+			r.append(2, 3, 4)
+			r.answer(2, ackBytes)
+			r.pass(spacing + ms)
+			r.answer(3, ackBytes)
+			r.pass(ms)
+			r.answer(4, ackBytes)
+		}, []packet{{spacing, []uint64{2}}, {2 * spacing, []uint64{3, 4}}}},
+		"with a pong, and not those that were asked before its ping": {spacing, func(r *rig) {
+			r.Share()
+			r.append(2, 3)
+			r.Asked(&api.Request{Id: 4, Ping: true})
+			r.answer(4, ackBytes)
+			r.pass(ms)
+			r.answer(2, ackBytes)
+			r.pass(ms)
+			r.answer(3, ackBytes)
+		}, []packet{{0, []uint64{4}}, {spacing, []uint64{2, 3}}}},
 		"without waiting for a parked hedge": {spacing, func(r *rig) {
 			r.Asked(&api.Request{Id: 2, Write: new(api.Write), Hedge: true})
 			r.append(3)
@@ -151,6 +170,47 @@ func TestAClientIsToldOfEachSpacingOnce(t *testing.T) {
 	}
 	if want := []uint32{1000, 0}; !slices.Equal(r.stated, want) {
 		t.Errorf("it was told %v, want %v", r.stated, want)
+	}
+}
+
+func TestALinkWithFewRequestsHasAShortSpacing(t *testing.T) {
+	r, id := newRig(timing.LongestSpacing), uint64(watchID)
+	// play returns the spacing that the client knows of after a while at some requests a second, and the wait of its last answer.
+	play := func(rate time.Duration) (spacing, wait time.Duration) {
+		var askedAt time.Duration
+		for range 3 * timing.DensityWindow * rate / time.Second {
+			r.pass(time.Second / rate)
+			r.pass(0)
+			id, askedAt = id+1, r.now-began
+			r.append(id)
+			r.answer(id, ackBytes)
+		}
+		r.pass(timing.LongestSpacing)
+		return time.Duration(r.stated[len(r.stated)-1]) * time.Microsecond, r.packets[len(r.packets)-1].at - askedAt
+	}
+	for i, step := range []struct {
+		rate   time.Duration
+		sparse bool
+	}{{8, false}, {4, true}, {8, true}, {12, false}, {4, true}} {
+		want := timing.LongestSpacing
+		if step.sparse {
+			want = timing.SparseSpacing
+		}
+		if spacing, wait := play(step.rate); spacing != want || (wait == 0) != step.sparse {
+			t.Errorf("step %d, at %d a second: the spacing is %v, and an answer waited %v; want a spacing of %v", i, step.rate, spacing, wait, want)
+		}
+	}
+	for range 50 {
+		id++
+		r.append(id)
+		r.answer(id, ackBytes)
+	}
+	if got := r.stated[len(r.stated)-1]; got != uint32(timing.LongestSpacing.Microseconds()) {
+		t.Errorf("in a burst, the spacing is %d µs", got)
+	}
+	r.Share()
+	if spacing, _ := play(4); spacing != timing.LongestSpacing {
+		t.Errorf("a link that a relay shares has a spacing of %v", spacing)
 	}
 }
 

@@ -94,12 +94,17 @@ type EpochStore interface {
 	MayAccept() bool
 	Accept(t shardmap.Takeover, saved func())
 	Accepted(record.ShardID, record.Epoch) *shardmap.Takeover
+	// NoteCopy and HasCopied keep, in the same way, that this node has copied an epoch's last records. See copy.go.
+	NoteCopy(shard record.ShardID, epoch record.Epoch, saved func())
+	HasCopied(shard record.ShardID, epoch record.Epoch) bool
 }
 
 // Config holds the log's limits.
 type Config struct {
 	// PendingBytes bounds what this node has numbered and not yet committed.
 	PendingBytes int
+	// KeptBytes bounds what it holds on to for followers that are behind.
+	KeptBytes int
 	// DedupEntries bounds each shard's table of past writes.
 	DedupEntries int
 	// MaxKeys bounds each shard's idempotency keys, which are kept for at least KeyLifetime.
