@@ -2,4 +2,8 @@
 
 package socketio
 
-func delayAck(uintptr) {}
+// DelayAck does nothing on this system.
+func DelayAck(uintptr) {}
+
+// AckNow does nothing on this system.
+func AckNow(uintptr) {}
