@@ -2,8 +2,4 @@
 
 package socketio
 
-// DelayAck does nothing on this system.
-func DelayAck(uintptr) {}
-
-// AckNow does nothing on this system.
-func AckNow(uintptr) {}
+func delayAck(uintptr) {}

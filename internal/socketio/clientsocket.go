@@ -103,7 +103,7 @@ func (s *socket) readAll(take func([]byte) error) (err error) {
 		buffer := buffers.Get().(*[bufferBytes]byte)
 		defer buffers.Put(buffer)
 		if s.delaysAcks.Load() {
-			DelayAck(fd)
+			delayAck(fd)
 		}
 		for n := 0; err == nil; err = take(buffer[:n]) {
 			if n, err = Read(fd, buffer[:]); n == 0 {

@@ -62,7 +62,6 @@ type Conn struct {
 
 	// These belong to the thread that serves the set.
 	frames frame.Splitter
-	acks   heldAcks
 	// countedIn is the last window of the pace in which the connection was counted.
 	countedIn uint64
 	// ways takes its place once the client has named another node.
@@ -280,9 +279,6 @@ func (c *Conn) readFrames(t *thread) {
 			if fresh {
 				c.socket.allowance = allowance
 			}
-			if fresh && c.options.Shared {
-				c.holdAcks()
-			}
 			if late {
 				// The loop goes on, because TLS may have buffered bytes that no event would announce.
 				c.socket.allowance = 0
@@ -330,7 +326,6 @@ func (c *Conn) cutFrames(b []byte) error {
 	if err == nil && continued && *frames == before {
 		c.handler.Receiving()
 	}
-	c.ackIfDue(int(*frames - before))
 	return err
 }
 
