@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -33,6 +34,8 @@ type pushes struct {
 	misled []*Session
 	// answered has those that have just had their first answer since a hedge of theirs was served.
 	answered []*Session
+	// eager has the few that hear of each route at once, and some that have closed.
+	eager []*Session
 	// rounds tell the sessions that rank this node first, and second.
 	rounds [2]pushRound
 	// covered is the routes' movedAt that a push has been planned for, and
@@ -65,7 +68,12 @@ type informing struct {
 
 // PushRoutesAtOnce has the session hear of every new route in the turn that brings it. That
 // is for a client in the node's own process, which costs no packet and hears from no other node.
-func (s *Session) PushRoutesAtOnce() { s.eager = true }
+func (s *Session) PushRoutesAtOnce() {
+	p := &s.set.pushes
+	s.eager, p.eager = true, append(slices.DeleteFunc(p.eager, (*Session).isClosed), s)
+}
+
+func (s *Session) isClosed() bool { return s.closed }
 
 func (s *Session) rankBehind(informants *api.Informants) {
 	if informants == nil || s.routed == 0 {
@@ -143,7 +151,11 @@ func (set *Set) PushRoutes(now time.Duration) (next time.Duration) {
 	p.misled, p.answered = nil, nil
 	if p.eagerHave < set.routes.changedAt {
 		p.eagerHave = set.routes.changedAt
-		set.updateSessions(func(s *Session) bool { return s.eager })
+		p.eager = slices.DeleteFunc(p.eager, (*Session).isClosed)
+		slices.SortFunc(p.eager, func(a, b *Session) int { return a.index - b.index })
+		for _, s := range p.eager {
+			s.UpdateRoutes()
+		}
 	}
 	switch {
 	case p.covered == set.routes.movedAt && p.rounds == [2]pushRound{}:

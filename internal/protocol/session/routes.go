@@ -36,6 +36,8 @@ type routes struct {
 	tookOverAt stamp
 	// updates has the messages that have been made from the noted map.
 	updates map[update]*flat.Shared
+	// made has each shard's route in that map, or nil until a message needs it. Messages share them.
+	made []*api.Route
 }
 
 // An update names a message with the routes that have changed after a stamp.
@@ -58,12 +60,19 @@ func (set *Set) MapChanged() {
 	}
 	r.noted, r.updates = m, map[update]*flat.Shared{}
 	if !slices.Equal(before.Members, m.Members) {
-		r.changedAt = r.now
+		r.changedAt, r.made = r.now, nil
+	}
+	if len(r.made) != len(m.Shards) || before.History() != m.History() {
+		r.made = make([]*api.Route, len(m.Shards))
 	}
 	var failed []shardmap.Replica
 	for i, s := range m.Shards {
+		if s == before.Shards[i] {
+			continue
+		}
+		r.made[i] = nil
 		id, was, is := record.ShardID(i), before.Shards[i].Open(), s.Open()
-		if was.Epoch != is.Epoch || (s != before.Shards[i] && before.Successor(id) != m.Successor(id)) {
+		if was.Epoch != is.Epoch || before.Successor(id) != m.Successor(id) {
 			r.shardsAt[id], r.changedAt = r.now, r.now
 		}
 		if was.Writer() == is.Writer() {
@@ -121,7 +130,13 @@ func (r *routes) message(u update) *flat.Shared {
 		if u.onlyWriters {
 			changedAt = r.writersAt
 		}
-		message = flat.Share(&api.Response{Routes: routesOf(r.noted, func(id int) bool { return changedAt[id] > u.after })})
+		routes := routesOf(r.noted)
+		for id, at := range changedAt {
+			if at > u.after {
+				routes.Shards = append(routes.Shards, r.of(record.ShardID(id)))
+			}
+		}
+		message = flat.Share(&api.Response{Routes: routes})
 		if len(r.updates) < maxUpdates {
 			r.updates[u] = message
 		}
@@ -129,31 +144,35 @@ func (r *routes) message(u update) *flat.Shared {
 	return message
 }
 
-func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
+// routesOf returns all but the shards' routes.
+func routesOf(m *shardmap.Map) *api.Routes {
 	routes := &api.Routes{KnowsHeaders: true, Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
 	routes.KnowsStandbys = m.ClusterVersion() >= api.ClusterVersion4
 	for _, h := range m.Histories {
 		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
 	}
-	index := map[shardmap.NodeID]uint32{}
-	for i, member := range m.Members {
-		routes.Nodes, index[member.ID] = append(routes.Nodes, member.Addr), uint32(i)
-	}
-	for id, s := range m.Shards {
-		if !include(id) {
-			continue
-		}
-		route := &api.Route{Shard: uint32(id), Epoch: uint64(s.Open().Epoch), Start: uint64(s.Open().Start)}
-		successor := m.Successor(record.ShardID(id))
-		for _, r := range s.Open().Replicas {
-			if i, ok := index[r.Node]; ok && m.Has(s.Open().Writer().Node) {
-				if r.Node == successor {
-					route.Successor = uint32(len(route.Replicas))
-				}
-				route.Replicas = append(route.Replicas, i)
-			}
-		}
-		routes.Shards = append(routes.Shards, route)
+	for _, member := range m.Members {
+		routes.Nodes = append(routes.Nodes, member.Addr)
 	}
 	return routes
+}
+
+func (r *routes) of(id record.ShardID) *api.Route {
+	if r.made[id] != nil {
+		return r.made[id]
+	}
+	m := r.noted
+	open, successor := m.Shards[id].Open(), m.Successor(id)
+	route := &api.Route{Shard: uint32(id), Epoch: uint64(open.Epoch), Start: uint64(open.Start)}
+	for _, replica := range open.Replicas {
+		i := slices.IndexFunc(m.Members, func(member shardmap.Member) bool { return member.ID == replica.Node })
+		if i >= 0 && m.Has(open.Writer().Node) {
+			if replica.Node == successor {
+				route.Successor = uint32(len(route.Replicas))
+			}
+			route.Replicas = append(route.Replicas, uint32(i))
+		}
+	}
+	r.made[id] = route
+	return route
 }

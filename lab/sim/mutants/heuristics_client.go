@@ -159,7 +159,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"routes-at-once", "after a planned handover, gRPC calls first go to the old writer",
 		story("TestAGatewayHearsOfAPlannedHandoverAtOnce"), []Edit{
-			{"protocol/session/push.go", "{ return s.eager }", "{ return false }"},
+			{"protocol/session/push.go", "range p.eager {", "range p.eager[:0] {"},
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
