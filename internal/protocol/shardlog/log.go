@@ -311,6 +311,7 @@ func (l *Log) sweep(now time.Duration) {
 		lane.sharedBytes = 0
 	}
 	l.reclaimCheckpoints()
+	l.shards[l.sweeps%len(l.shards)].eraseTimersIfDue()
 	budget := checkpointBytesPerSweep
 	// Starting somewhere new each time shares the checkpoints fairly.
 	first := sort.Search(len(l.own), func(i int) bool { return int(l.own[i].ID) >= l.sweeps%len(l.shards) })
