@@ -186,7 +186,9 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## Other decisions
 
+- [A node's timers visit only its own shards](a-nodes-fixed-cost.md)
 - [A follower that can't keep up stays away for its probation](overloaded-followers.md)
+- [Deadlines no longer undo the spacing of turns, and acknowledgements stay as they are](packets-between-nodes.md)
 - [A link with few requests has a short spacing](sparse-links.md)
 
 ## Superseded

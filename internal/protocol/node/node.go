@@ -261,12 +261,18 @@ func (n *Node) Flush() (next time.Duration) {
 	}
 	next = min(next, cmp.Or(watchAt, next))
 	next = min(next, cmp.Or(n.sessions.GrantCredit(now), next))
-	next = min(next, cmp.Or(n.watches.Flush(now, n.shards.CommitWait()), next))
+	// Held deliveries and probes are nearly always about to be due. A turn for each would undo the spacing of turns.
+	nextTurn := now + n.TurnGap()
+	watchesAt := cmp.Or(n.watches.Flush(now, n.shards.CommitWait()), next)
+	if !n.watches.HasBacklog() {
+		watchesAt = max(watchesAt, nextTurn)
+	}
+	next = min(next, watchesAt)
 	n.host.Bulk.Serve(now)
 	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
 		if n.log != nil {
-			next = min(next, cmp.Or(n.log.Flush(), next))
+			next = min(next, max(cmp.Or(n.log.Flush(), next), nextTurn))
 		}
 		flushed := n.host.Map
 		n.store.Flush()

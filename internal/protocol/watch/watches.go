@@ -56,6 +56,9 @@ func New(count func(coverage.Branch), bulk *flow.Budget) *Watches {
 // Len returns the number of subscriptions.
 func (w *Watches) Len() int { return w.count }
 
+// HasBacklog reports whether Flush has left work that was too much for a turn, or for a connection.
+func (w *Watches) HasBacklog() bool { return len(w.chores)+len(w.blocked) > 0 }
+
 // Flush sends the live subscriptions their batches.
 // It returns when it has more to do, or 0.
 func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {

@@ -120,6 +120,16 @@ func (p *Poller) turnGap() time.Duration {
 	return max(gap, time.Duration(p.pace.least.Load()))
 }
 
+// nextTurn returns when the protocol thread's next round begins at the earliest. While turns
+// are spaced, one waits a little longer for a deadline, rather than be followed by another at once.
+func (p *Poller) nextTurn(last, due time.Duration) time.Duration {
+	paced := last + p.turnGap()
+	if due < paced+time.Duration(p.pace.least.Load())/2 {
+		return due
+	}
+	return paced
+}
+
 // SetLeastGap keeps turns at least this far apart, whatever the load.
 func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap)) }
 

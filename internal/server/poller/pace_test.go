@@ -68,3 +68,20 @@ func TestRoundsMoveApartWhileTheCPUIsShort(t *testing.T) {
 		}
 	}
 }
+
+func TestASpacedTurnWaitsForADeadlineThatIsCloseBehind(t *testing.T) {
+	const ms, last = time.Millisecond, time.Hour
+	for _, c := range []struct{ least, due, want time.Duration }{
+		{0, 10 * ms, 0},
+		{8 * ms, 0, 0},
+		{8 * ms, 3 * ms, 3 * ms},
+		{8 * ms, 10 * ms, 10 * ms},
+		{2 * ms, 10 * ms, 2 * ms},
+	} {
+		p := new(Poller)
+		p.SetLeastGap(c.least)
+		if got := p.nextTurn(last, last+c.due) - last; got != c.want {
+			t.Errorf("with a gap of %v and a deadline after %v, the turn comes after %v, want %v", c.least, c.due, got, c.want)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (t *thread) lap() time.Duration {
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
 	t.yielder.YieldIfDue()
-	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
+	t.nap(p.nextTurn(t.lookedAt, t.turnDue))
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
