@@ -64,8 +64,10 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [A node that is short of packets or CPU spaces its clients' packets](exchanges.md)
 - [All bulk flows share one budget, and give way before appends are rationed](one-budget.md)
+- [A follower that can't keep up stays away for its probation](overloaded-followers.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [A caller may have its appends shed in a lasting overload](shedding.md)
+- [A link with few requests has a short spacing](sparse-links.md)
 - [Two rules for sharing room](two-rules-for-room.md)
 
 ## Storage, retention and repair
@@ -187,9 +189,8 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 ## Other decisions
 
 - [A node's timers visit only its own shards](a-nodes-fixed-cost.md)
-- [A follower that can't keep up stays away for its probation](overloaded-followers.md)
 - [Deadlines no longer undo the spacing of turns, and acknowledgements stay as they are](packets-between-nodes.md)
-- [A link with few requests has a short spacing](sparse-links.md)
+- [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 
 ## Superseded
 

@@ -16,6 +16,8 @@ An idle node was said to take 0.2 core, and each further node 0.6 under load. We
 
 No decision changed: twenty seeds of the simulator have the same trace before and after.
 
+In three runs in turn, new, old and new, the ticks had 982, 1,779 and 1,083 samples, and whole flushes 1,903, 3,039 and 2,300. That is about 0.02 core a node. All nodes together took 7.5, 8.6 and 8.4 cores, so **the gain in the total is within the noise.** Fifty nodes, and idle ones, were not measured.
+
 On real machines with 20,000 sessions a node and a map every 10 ms, two more showed. Each new route walked all sessions for the few that hear of it at once, and each session's update made its routes anew. Those were 5% of the protocol thread. There is now a list, and a shard's route is made once. That gain was not measured.
 
 ## Wrong guesses
