@@ -27,5 +27,5 @@ A relayed client's link is never sparse. The node's turns see only its few reque
 ## What is not known
 
 - The p99 that is left is mostly that of links which passed for dense by chance, as about one in a hundred does.
-- **No gain is shown where CPU is short and packets are not.** `scale/slice.json` has two requests a second on a link. On a nearly full machine of 32 threads, one undisturbed run of each build had a calm p99 of 142 ms with this and 54 ms without. Both had spacings of up to 64 ms or more at times. Four more runs were spoiled by the host.
+- **No gain is shown where CPU is short and packets are not.** `scale/slice.json` has two requests a second on a link. On a nearly full machine of 32 threads, one undisturbed run of each build had a calm p99 of 142 ms with this and 54 ms without. Both had spacings of up to 64 ms or more at times. Four more runs were spoiled by the host. Those builds differed in more than this. At half of that load on 14 threads, with only this switched, no spacing reached 10 ms, so the runs said nothing.
 - A direct client of a large cluster still costs three packets for each request. Only [a relay](relay.md) gives it fewer.

@@ -315,6 +315,7 @@ var healthHeuristics = []Heuristic{
 	{"slow-zone-keeps-copies", "a distant zone loses its copies, so the loss of another zone stops shards",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
 			{"protocol/placement/replicas.go", "prefer(a.addsZone, b.addsZone),", "prefer(!a.IsSlow(), !b.IsSlow()), prefer(a.addsZone, b.addsZone),"},
+			{"protocol/placement/replicas.go", "home.secondSlow ||", "home.secondSlow || home.IsSlow() ||"},
 		}},
 	{"slow-writer-last", "a dead node's shards go to one that is short of CPU",
 		story("TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies"), []Edit{
