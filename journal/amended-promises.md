@@ -265,3 +265,11 @@ These lines stand as they were, so the runs count as breaches. Only the pages ha
 ## 162 to 172: timers
 
 These lines are new, and change no earlier one. See [durable timers](timers.md).
+
+## 173: a timer's payload is erased
+
+This line is new, and changes no earlier one. See [the bug](bugs/timers-payload-outlives-a-deletion.md).
+
+## Deletions without a quorum
+
+No numbered line changed. The guarantees said that a shard serves while two of its replicas can talk, and now add that a deletion or a trim may wait for a quorum in a namespace that trims at its quota. That is the price of [putting the two in order](removals-and-a-quotas-trim.md): saved data comes before promptness.

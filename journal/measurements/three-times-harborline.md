@@ -60,3 +60,15 @@ Eight nodes now serve 1.6 times what they did, on another set of machines. Twice
 ## The fourth question
 
 Both ends of a channel now [keep to the spacing](../relay.md), and an overload moves followers less. **How much more do the same 25 machines carry at 503cc0ce, and which connections have the packets now?**
+
+**About 780,000 appends a second, and no more in time.** This was another set of machines, with 24 for the relayed clients. Each row is one run.
+
+| load | acknowledged, a second | p99 | a node's cores | its tunnel's thread |
+| --- | --- | --- | --- | --- |
+| 4 times, calm | about 590,000 of 600,000 | 14 s, and growing | 1.7 to 2.7 | 0.69 to 0.95 |
+| 7 times, calm | about 780,000 of 1,050,000 | 25 s, and growing | 2.6 to 3.4 | 0.69 to 0.96 |
+| 3 times, with `tenfold-faults.json` | all | 240 to 370 ms before the zone's loss, and 3.6 s at the end | 1.2 to 2.5 | 0.4 to 0.9 |
+
+- **Bytes fill the tunnel as much as packets do.** Counted by connection at seven times the load, a node sent other nodes 86 MB/s in 10,000 segments, and got as much. By subtraction it sent its clients about 100 MB/s. The tunnel carried all that in packets of about 1,500 bytes, and plain TCP had filled one at 250 MB/s. Ten times the load would need about 265.
+- At four times the load no node that we looked at rationed appends, and about 2% fell behind. We guess that those were the hottest shard's.
+- In the run with faults, the silent node cost 4.7 s, and the restarts 1 to 2.2 s. The 17 nodes that were left of the zone's loss could not carry the load, and appends waited up to 28 s. The check found no broken promise in the whole load, but didn't end: we stopped the nodes while one part was still reading back.
