@@ -201,7 +201,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Events may have been gone before the group {{ $labels.group }} got to them. Add members, or retain events for longer."
+          summary: "Events may have been gone before the group {{ $labels.group }} got to them. Unless a recovery or an accepted loss explains it, add members, or retain events for longer."
 
       - alert: TidelineTimersOverdue
         expr: max by (job) (tideline_timers_overdue_seconds) > 60

@@ -87,6 +87,8 @@ func advice(err error) string {
 		return "Try again, or ask with `tideline status --certs DIR` what the node waits for."
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.ECONNREFUSED):
 		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
+	case errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "this node has no such operation"):
+		return "The node has an older release than this command. Upgrade every node, and run `tideline upgrade finish`."
 	case errors.Is(err, client.ErrBadCursor):
 		return "Use a cursor exactly as this cluster gave it, or leave it out."
 	case errors.Is(err, client.ErrStateFull) && strings.Contains(err.Error(), "MiB of fences"):

@@ -106,7 +106,8 @@ func printGroups(out *output, groups []client.GroupStatus, withMembers bool) (er
 
 func warnOfGroup(out *output, name string, lag *api.GroupLag) {
 	if lag.Gaps > 0 {
-		out.note("%s: events may have been gone before the group got to them (%d gaps). Add members, or retain events for longer.", name, lag.Gaps)
+		out.note("%s: events may have been gone before the group got to them (%d gaps). A recovery or an accepted loss leaves gaps."+
+			" If there was none, add members, or retain events for longer.", name, lag.Gaps)
 	}
 	if lag.FullWindows > 0 {
 		out.note("%s: %d shards have %d streams waiting, and their other streams wait behind those. Add members, or park what fails.", name, lag.FullWindows, api.GroupWindow)

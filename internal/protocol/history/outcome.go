@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -54,4 +55,6 @@ type LostError struct {
 	Accepted bool
 }
 
-func (e *LostError) Error() string { return "every copy of some records is gone" }
+func (e *LostError) Error() string {
+	return fmt.Sprintf("offsets %d to %d are lost", e.Range.From, e.Range.To-1)
+}
