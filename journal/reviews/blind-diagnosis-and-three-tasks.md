@@ -37,9 +37,11 @@ The manual is mended where it stopped or misled the test:
 | groups | How to begin a drain had to be guessed from an example. |
 | monitoring | `tideline_problem{kind="node_fault"}` was 0 on a node whose disk had been at fault for over a minute. |
 
-## Left in the product
+## Found in the product
 
 - After a recovery from one survivor, `read STREAM` fails with "every copy of these records is gone" until the loss ages out, though no write was lost. So does `--since` with a time after the recovery. `--last` works for new streams. With a long retention, that is most reads for a long time.
 - `tideline groups` answers those gaps with "Add members, or retain events for longer".
 - Status showed one history id after `recover`, and another once the empty nodes had joined. The log has only the first, and the manual doesn't explain it.
 - While 0.4.0 nodes remained, `timer set` said "no such operation", and didn't name `upgrade finish`.
+
+The second id is by design: a lone survivor begins another history when a node joins it, and the manual now says so. The messages are mended. The failure of `--since` is [an open bug](../bugs/restart-makes-a-loss-seem-later.md).

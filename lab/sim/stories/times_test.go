@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -122,4 +123,31 @@ func TestALossSaysHowLateItsEventsCanHaveBeen(t *testing.T) {
 	}
 	s.Settle()
 	check()
+}
+
+// A reader that starts at a time passes a loss only if the node says that the loss is older.
+func TestARestartMakesNoLossSeemLater(t *testing.T) {
+	if knownbug.Expect(t, "restart-makes-a-loss-seem-later", `after a restart, a start at .* meets the loss`) {
+		return
+	}
+	s := begin(t, sim.Config{Retention: 24 * time.Hour})
+	s.save("everywhere")
+	s.Run(time.Second)
+	s.rebuildFrom(s.Writer(0))
+	s.confirmRecovery()
+	s.Run(2 * timing.ClockLead)
+	since := s.TimeOfDay()
+	s.save("after")
+	s.Run(time.Second)
+	meetsTheLoss := func() bool {
+		answer := s.client.Scan(0, &api.Scan{Filter: sim.Stream("new"), From: new(uint64(1))})
+		s.expectError(answer, clientcore.ErrLost)
+		return answer.Response.LostBeforeMs > since.UnixMilli()
+	}
+	s.expect(!meetsTheLoss(), "the loss is said to be recent before any restart")
+	for _, n := range s.Nodes {
+		n.Restart()
+		s.Settle()
+	}
+	s.expect(!meetsTheLoss(), "after a restart, a start at %v meets the loss", since)
 }
