@@ -1,6 +1,6 @@
 # A recovery calls a trim unsure that a copied checkpoint has obeyed
 
-**Open.** Rank 303: If a `recover` follows soon after a node came back and copied a shard's state, a trim or deletion that was committed can be called unsure and still have removed its events. `confirm-recovery` doesn't list it. The events just before it may be unsure too, so read them with `--include-unsure`, and restore a backup of them with `--unsure keep`.
+**Open.** Rank 140: If a `recover` follows soon after a node came back and copied a shard's state, a trim or deletion that was committed can be called unsure and still have removed its events. `confirm-recovery` doesn't list it. The events just before it may be unsure too, so read them with `--include-unsure`, and restore a backup of them with `--unsure keep`.
 
 **Found by** reading, and then shown in the simulator. No random seed of the present code has hit it.
 
