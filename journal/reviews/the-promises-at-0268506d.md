@@ -4,8 +4,10 @@ An independent tester ran all 34 schedules of the outside checker with new seeds
 
 **No run lost an acknowledged write, gave a wrong read or watch, or ended a lease early.** The runs found two bugs:
 
-- A member that left through a frozen relay repeated a handled event (promise 78). That is fixed.
+- A member that left through a frozen relay repeated a handled event (promise 78). That is fixed: at 7b64a4ec none of 24 did.
 - [After a restart, appends beyond a rate hold up their client's others](../bugs/restart-holds-appends-behind-a-rate.md) (promise 89). That is open.
+
+One thing was not traced: a node exited 6.0 s after SIGTERM, having handed over within 0.5 s, where the manual says 5 s. Two more stops took about as long.
 
 `doctor` caught 105 of 105 falsified records. `make audit` passed at d7e2af9a, with seed 8270.
 
@@ -23,19 +25,19 @@ The numbers are those of [the checklist](../../docs/contributing/promises.md), w
 | 75 to 83: groups, locks, values | The runs with `-more` | 78 broke once, with a relay. The rest held. |
 | 84 to 94: streams, namespaces, the archive | The runs with `-trims` or an archive | 89's "at once" breaks after a restart. The rest held. |
 | 95: wrong clocks | `clocks`, with steps of up to 20 years | Held. |
-| 139, 140: upgrades | Three runs under faults, one with 0.4.0's Go client, two with a step back | Held. |
+| 139, 140: upgrades | Four runs under faults: one with 0.4.0's Go client, two with a step back, and one with relays in an overload | Held. |
 | 157, 158, 160: long tasks, drains, retries | Members with three slots, in the runs with `-fresh` | Held. Streams were lent, but 156's 50 ms was not timed. |
-| 162 to 169: timers | The same runs | Held. 165's 50 ms was not timed. Three runs also searched the disks for deleted timers, and found none. |
+| 162 to 169: timers | The same runs | Held. 165's 50 ms was not timed. Four runs also searched the disks for deleted timers, and found none. Before that fix, the search found some. |
 | `undrain` | While a node fails | Held. |
 | A standby zone, and 172 | 15 promotions under load | Nothing acknowledged before a stated bound was lost, and no offset was reused. See below. |
 | A deletion calls off a quota's trim | A script with faults | 0 of 68 deletions were followed by a trim, against 3 of 25 before the fix. |
 | A quota that trims, beside steady deletions | Restarts or crashes without a pause | Use peaked 8 to 11 s of inflow above the quota in 3 runs, and 7 s in one before that fix. Deletions waited up to 3.6 s. |
-| xDS | Three runs of faults, and one of a freeze, `recover` and a restore | No list was empty, short or too stale. Envoy was not run. |
+| xDS | Four runs of faults, and one of a freeze, `recover` and a restore | No list was empty, short or too stale. Envoy was not run. |
 | 56, 159, 161, 170, 171, and most of 96 to 155 | | Not checked, or only by single scripts. |
 
 ## The runs
 
-Two or three ran at once, each on its own cores. *Starved* is how many milliseconds of a second a node's most starved thread waited for a core, at the median. Three cores are too few for the heaviest schedules, and over 300 says little about time. No run was made on the last commit of the round.
+Two or three ran at once, each on its own cores. *Starved* is how many milliseconds of a second a node's most starved thread waited for a core, at the median. Three cores are too few for the heaviest schedules, and over 300 says little about time. Only two ran on 3a736601, which has the last changes to the product.
 
 | run | commit | seed | cores | starved | seconds | faults | acknowledged appends | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -85,6 +87,11 @@ Two or three ran at once, each on its own cores. *Starved* is how many milliseco
 | archive with `-fresh` and xDS, at 400 a second | fb24bcf4 | 8273 | 4 | 256 | 175 | 11 | 76,685 | passed |
 | commands, mended | d7e2af9a |  | 3 |  |  |  |  | passed |
 | upgrade with relays | fb24bcf4 | 8274 | 4 | 174 | 185 | 21 | 66,506 | passed |
+| everything on, with relays and xDS | 3a736601 | 8282 | 5 | 124 | 120 | 13 | 55,060 | passed |
+| upgrade with relays, in an overload | 3a736601 | 8281 | 5 | 160 | 135 | 10 | 149,493 | passed |
+| processes, again | 7b64a4ec | 59562602 | 5 | 88 | 177 | 19 | 148,296 | passed |
+| packs, again | 7b64a4ec | 59562603 | 5 | 151 | 166 | 12 | 93,784 | passed |
+| fresh, again | 7b64a4ec | 59562601 | 5 | 104 | 167 | 16 | 77,955 | passed |
 
 | failure | cause | evidence |
 | --- | --- | --- |
@@ -127,3 +134,4 @@ All 167 ran, most at 0268506d on shared cores, without their controls. The 72 ab
 | `lab/sim/probation.go` | Weaker by one doubling, and right: `Backoff` counts a first slow writer so. |
 | `catastrophe.go` confirms `records_left_out` that came before the loss | Slightly weaker, and right. The checks of losses were on until then. |
 | `TestAnOldEpochTakesLittleMemory` | As strict for each epoch, and weaker by about 2.5 MB for fixed buffers. |
+| `lab/sim/check/removed.go` | Weaker, and right: it lets a timer's changes go only where its stream's events may. |
