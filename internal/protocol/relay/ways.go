@@ -95,7 +95,7 @@ func (r *Relay) tickWays() {
 // another way is worth trying. A short lease can't wait for the channel to break.
 func (r *Relay) divert() {
 	for _, c := range r.all {
-		if c.closed || !c.inDoubt() {
+		if c.closed || !c.inDoubt() || !r.isWorthLeaving(c) {
 			continue
 		}
 		end := c.end.(*relayEnd)
@@ -109,16 +109,21 @@ func (r *Relay) divert() {
 	}
 }
 
-// shouldLeave reports whether requests should leave a way whose channel is in doubt. Sending writes
+// isWorthLeaving reports whether requests may leave a channel that is in doubt. Sending writes
 // and watches again would add to the load of a hop that is only busy, so it must be suspected too.
 // The same goes for renewals while most nodes are overloaded, since every way is slow then.
+func (r *Relay) isWorthLeaving(c *channel) bool {
+	return r.suspects(c.addr) || c.kind() == peer.ForwardedRenewals && !r.isStrained()
+}
+
+func (r *Relay) suspects(addr string) bool {
+	return r.members[addr] == nil || !r.members[addr].Reachable
+}
+
+// shouldLeave reports whether there is a better way for a stream of such a channel.
 func (s *stream) shouldLeave() bool {
 	r, w := s.caller.relay, s.way()
-	hop, target := r.members[w.hop], r.members[w.target]
-	suspected := hop == nil || !hop.Reachable
-	if !suspected && (w.lane != peer.ForwardedRenewals || r.isStrained()) {
-		return false
-	}
+	suspected, target := r.suspects(w.hop), r.members[w.target]
 	if s.caller.SecondHop {
 		return true // The first relay has the choice of ways.
 	}
@@ -190,7 +195,7 @@ func (r *Relay) stuckRenewals() (targets []string) {
 			continue
 		}
 		for _, s := range end.streams {
-			if len(s.pending) > 0 {
+			if len(s.pending) > 0 && (len(targets) == 0 || targets[len(targets)-1] != s.to) {
 				targets = append(targets, s.to)
 			}
 		}
