@@ -125,6 +125,10 @@ var Stories = map[string]Test{
 	"N1f": story("TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain"),
 	"N1g": story("TestAQuotaGoesOnTrimmingAfterItsFloorHasDividedAPack"),
 	"N1h": story("TestAQuotaTrimsNothingThatFitsAndOtherwiseAboutASixteenth"),
+	"N3a": story("TestANewWriterCallsOffAQuotasPendingTrim"),
+	"N3b": story("TestALateQuotaTrimDoesNothingAfterADeletion"),
+	"N3d": story("TestAQuotaDoesNotCountAStreamWhoseDeletionIsUnderWay"),
+	"N3c": story("TestRemovalsAndAQuotasTrimsDoNotStarveEachOther"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
 
@@ -197,6 +201,7 @@ var Stories = map[string]Test{
 	"23g":  story("TestOldMachinesThatStartBesideAMovedClusterStop"),
 	"23vk": story("TestTheTailOfADeposedWriterThatRestartedTakesNoLostOffset"),
 	"23vb": story("TestADeposedWriterHasStoredNothingAtTheNextEpochsOffsets"),
+	"23vf": story("TestAForgottenTakeoverResyncsItsCursorsThoughTheTailWasCopied"),
 	"23vp": story("TestAForgottenTakeoverOfAPlannedEpochResyncsItsCursors"),
 	"23vs": story("TestAMistakenVouchBesideADeposedWriterLeaps"),
 	"23vc": story("TestAMistakenVouchLeapsThoughTheCandidateWinsAtItsOwnSync"),
