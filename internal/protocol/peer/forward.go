@@ -52,6 +52,7 @@ type Forwarded struct {
 	Encoded   []byte
 	MadeAfter time.Duration
 	// Read is the Weight of further answers that the client's connection has had room for.
+	// For stream 0 it states a spacing instead: see relay/spacing.go.
 	Read int
 	// Close ends the stream. From a target, it asks the relay to.
 	Close bool

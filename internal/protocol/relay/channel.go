@@ -57,6 +57,8 @@ type channel struct {
 	sent, sentAcked, received, receivedAcked uint64
 	// due is set if a batch must go even without messages, and hurried if the next messages can't wait for the spacing.
 	due, hurried bool
+	// statedSpacing is what this end has last said of its node, and peerSpacing what the other has.
+	statedSpacing, peerSpacing time.Duration
 
 	// sentAt and heardAt are on channels.clock, and peerClock is the other end's latest SentAt.
 	sentAt, heardAt, peerClock time.Duration
@@ -114,6 +116,7 @@ func (c *channel) receive(b *peer.Batch) {
 	c.heardAt, c.batchAt, c.peerClock = c.channels.clock, c.channels.clock, b.SentAt
 	for i := range b.Messages {
 		c.received += uint64(b.Messages[i].Weight())
+		c.noteSpacing(&b.Messages[i])
 	}
 	c.end.take(c, b.Messages)
 	c.due = c.due || c.received-c.receivedAcked >= c.window()/4
@@ -134,7 +137,7 @@ func (c *channel) tick() {
 	}
 }
 
-func (c *channel) flush() {
+func (c *channel) flush(spacing time.Duration) {
 	if c.queued > maxQueuedBytes {
 		c.fail("too much is waiting for it")
 		return
@@ -147,13 +150,13 @@ func (c *channel) flush() {
 	if c.flushedAt != 0 && h.Now()-c.flushedAt > timing.ChannelSilence {
 		c.lapsedUntil = c.channels.clock + timing.ChannelDoubt
 	}
-	c.flushedAt = h.Now()
+	c.flushedAt, c.hurried = h.Now(), c.hurried && len(messages) == 0
+	messages = c.stateSpacing(messages, spacing)
 	e := h.To(c.addr, c.lane)
 	e.Batches = append(e.Batches, peer.Batch{
 		Lane: c.lane, From: c.id, To: c.peerID, Number: c.nextOut, Received: c.received, SentAt: h.Now(), Messages: messages,
 	})
 	c.due, c.sentAt, c.receivedAcked = false, c.channels.clock, c.received
-	c.hurried = c.hurried && len(messages) == 0
 	if c.peerID != 0 {
 		c.nextOut++
 	}

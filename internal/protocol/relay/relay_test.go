@@ -25,7 +25,7 @@ type pair struct {
 	relay  *Relay
 	target *Targets
 	now    time.Duration
-	// spacing is both nodes'.
+	// spacing is the target's, and the relay's once it has observed it.
 	spacing time.Duration
 	// sent is what the relay has sent since the last flush.
 	sent []peer.Batch

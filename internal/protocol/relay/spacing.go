@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,8 +66,13 @@ func (c *Caller) noteAppend(a *Append) {
 	c.exchanges.Asked(r)
 }
 
-// hasTurn gives every step to writes, which have the longest way to go within an exchange, and every second one to the rest.
-func (c *channel) hasTurn(step uint64) bool { return c.lane == peer.ForwardedWrites || step%2 == 0 }
+// stepsPerBatch is least for writes, which have the longest way to go within an exchange.
+func (c *channel) stepsPerBatch() uint64 {
+	if c.lane == peer.ForwardedWrites {
+		return 1
+	}
+	return 2
+}
 
 // hurry has the channel's next batch leave at once, if m is about a failure or may be holding up a watch.
 func (c *channel) hurry(m *peer.Forwarded) {
@@ -84,11 +90,33 @@ func (cs *channels) flush(spacing time.Duration) (next time.Duration) {
 	}
 	cs.all = slices.DeleteFunc(cs.all, func(c *channel) bool { return c.closed })
 	for _, c := range cs.all {
-		if step == 0 || c.due || c.hurried || c.queued >= fullBatchBytes || stepping && c.hasTurn(cs.steps) {
-			c.flush()
-		} else if c.queue.count > 0 {
-			next = cs.steppedAt + step
+		// The other end may be the only node that is short of packets.
+		welcomeAt := c.flushedAt + c.peerSpacing/stepsPerSpacing*time.Duration(c.stepsPerBatch())
+		hasTurn := step == 0 || stepping && cs.steps%c.stepsPerBatch() == 0
+		if c.due || c.hurried || c.queued >= fullBatchBytes || hasTurn && now >= welcomeAt {
+			c.flush(spacing)
+		} else if due := max(cs.steppedAt+step, welcomeAt); c.queue.count > 0 {
+			next = min(cmp.Or(next, due), due)
 		}
 	}
 	return next
+}
+
+// A message for noStream states its sender's spacing, as a Read of 1 more than its microseconds. Release 0.4.0 ignores it.
+const noStream = 0
+
+// stateSpacing adds to a batch that leaves anyway.
+func (c *channel) stateSpacing(messages []peer.Forwarded, spacing time.Duration) []peer.Forwarded {
+	if spacing == c.statedSpacing || c.peerID == 0 {
+		return messages
+	}
+	m := peer.Forwarded{Stream: noStream, Read: int(spacing.Microseconds()) + 1}
+	c.statedSpacing, c.sent = spacing, c.sent+uint64(m.Weight())
+	return append(messages, m)
+}
+
+func (c *channel) noteSpacing(m *peer.Forwarded) {
+	if m.Stream == noStream && m.Read > 0 {
+		c.peerSpacing = time.Duration(min(int64(m.Read-1), timing.LongestSpacing.Microseconds())) * time.Microsecond
+	}
 }

@@ -45,6 +45,37 @@ func TestHowManyBatchesEachEndSendsInASpacing(t *testing.T) {
 	}
 }
 
+func TestARelayGoesByItsTargetsSpacingForAsLongAsThatLasts(t *testing.T) {
+	const spacing, requests = 60 * time.Millisecond, 60
+	p := newPair()
+	client, id := p.connect(1), uint64(0)
+	batches := func() (count int) {
+		for range requests {
+			p.now, id = p.now+spacing/requests, id+1
+			client.ask(&api.Request{Id: id, Write: new(api.Write)})
+			for _, b := range p.flushRelay() {
+				count++
+				p.target.Receive("relay", &b)
+			}
+			if conn := p.conns[1]; conn != nil {
+				conn.Send(&api.Response{Id: id})
+			}
+			p.relay.Receive(fromTarget, p.flushTarget())
+		}
+		return count
+	}
+	for _, c := range []struct {
+		targets time.Duration
+		batches int
+	}{{spacing, stepsPerSpacing}, {0, requests}} {
+		p.spacing = c.targets // The relay doesn't observe it.
+		batches()
+		if got := batches(); got != c.batches {
+			t.Errorf("with a spacing of %v at the target, the relay sent %d batches, want %d", c.targets, got, c.batches)
+		}
+	}
+}
+
 func withID(r *api.Request, id uint64) *api.Request {
 	r.Id = id
 	return r
