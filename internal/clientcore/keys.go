@@ -18,13 +18,14 @@ const maxStrayStreams = 4096
 // queueFor returns the session's own queue for w, and the producer that it writes as.
 func (s *Session) queueFor(w *api.Write) (*writeQueue, uint64) {
 	sh := &s.shards[s.ShardOf(w.Name)]
+	ordinary := s.ordinaryQueue(sh)
 	if w.WaitForKey && sh.patient == nil {
 		sh.patient = &writeQueue{streams: map[string]int{}, strayStreams: map[string]bool{}}
 		sh.patient.init(s, sh)
 	}
 	if !sh.isForPatient(w) {
 		w.WaitForKey = false // It would hold up the registrations.
-		return &sh.writes, s.producer
+		return ordinary, s.producer
 	}
 	sh.patient.streams[w.Name]++
 	return sh.patient, s.producer ^ patientProducerBit
@@ -88,7 +89,7 @@ func (q *writeQueue) countOut(stream string) {
 // takeBack moves a stream's appends from the patient queue to the ordinary one,
 // where an earlier one is ending. None has been sent, since they were waiting for that.
 func (sh *shard) takeBack(stream string) {
-	from, to := sh.patient, &sh.writes
+	from, to := sh.patient, sh.writes
 	if from == nil {
 		return
 	}

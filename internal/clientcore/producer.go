@@ -123,7 +123,9 @@ func (q *writeQueue) floor(sequence uint64) uint64 {
 // eachQueue visits the session's own queues for the shard, and then its producers'.
 // visit must not start or end any write.
 func (sh *shard) eachQueue(visit func(*writeQueue)) {
-	visit(&sh.writes)
+	if sh.writes != nil {
+		visit(sh.writes)
+	}
 	if sh.patient != nil {
 		visit(sh.patient)
 	}
@@ -133,7 +135,7 @@ func (sh *shard) eachQueue(visit func(*writeQueue)) {
 }
 
 func (sh *shard) hasWrites() bool {
-	return sh.writes.head != nil || (sh.patient != nil && sh.patient.head != nil) || len(sh.guests.items) > 0
+	return (sh.writes != nil && sh.writes.head != nil) || (sh.patient != nil && sh.patient.head != nil) || len(sh.guests.items) > 0
 }
 
 // A survey asks every shard how far it has got. Without one, a mark would be old for

@@ -18,8 +18,8 @@ type shard struct {
 	replicas []*node // the writer first; empty while there is none
 	// successor is the follower that is expected to take over, or nil. See hedge.go.
 	successor   *node
-	known       uint64 // the highest committed offset heard of; see api.Write.Known
-	writes      writeQueue
+	known       uint64              // the highest committed offset heard of; see api.Write.Known
+	writes      *writeQueue         // nil until it is needed: it would be over half of the shard
 	patient     *writeQueue         // nil until it is needed; see keys.go
 	guests      roster[*writeQueue] // the queues of Producers
 	tasks       roster[task]
@@ -38,6 +38,15 @@ func (sh *shard) writer() *node {
 		return nil
 	}
 	return sh.replicas[0]
+}
+
+// ordinaryQueue returns sh.writes, which it makes if need be.
+func (s *Session) ordinaryQueue(sh *shard) *writeQueue {
+	if sh.writes == nil {
+		sh.writes = new(writeQueue)
+		sh.writes.init(s, sh)
+	}
+	return sh.writes
 }
 
 // Shards returns the number of shards, or 0 until a node has said.
@@ -115,7 +124,6 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		s.shards = make([]shard, r.ShardCount)
 		for i := range s.shards {
 			s.shards[i].id = uint32(i)
-			s.shards[i].writes.init(s, &s.shards[i])
 		}
 	}
 	nodes := make([]*node, len(r.Nodes))

@@ -298,7 +298,7 @@ func (s *Session) endWork(cause error) {
 	}
 	for i := range s.shards {
 		sh := &s.shards[i]
-		for _, q := range append(slices.Clone(sh.guests.items), &sh.writes, sh.patient) {
+		for _, q := range append(slices.Clone(sh.guests.items), sh.writes, sh.patient) {
 			for q != nil && q.head != nil {
 				q.head.Cancel(cause)
 			}

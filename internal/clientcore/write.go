@@ -459,7 +459,7 @@ func (w *write) finish(r *api.Response, err error) {
 		}
 	}
 	q.pump()
-	if q == &q.shard.writes && q.shard.patient != nil {
+	if q == q.shard.writes && q.shard.patient != nil {
 		q.shard.patient.pump()
 	}
 	done(Result{Shard: q.shard.id, Response: r, Sent: w.firstSent, Err: err})
