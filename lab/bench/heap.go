@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/memory"
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
+	"github.com/harborline/tideline/lab/bench/workload"
 )
 
 // One worker has the heap and the goroutines of hundreds of machines. So a collection stops all their clients for
@@ -61,15 +62,22 @@ func tuneHeap(o orders) *workerHeap {
 	return h
 }
 
+// garbageRate returns how many appends a second would make as much garbage as the whole load.
+func garbageRate(w *workload.Workload) float64 {
+	const renewalsPerAppend, appendsPerLookup = 2, 4
+	return w.Appends.Rate + w.RenewalRate()/renewalsPerAppend + w.Discovery.Rate*appendsPerLookup
+}
+
 // heapSizes returns how much garbage each of so many workers has room for, and how much of that it will use.
 func heapSizes(p *load.Plan, workers int) (room, ready int) {
 	machine, _ := memlimit.FromSystem() // Or go with leastRoom.
-	room = max(min(int(p.Workload.Appends.Rate)*roomPerRate, int(machine/memoryParts))/workers, leastRoom)
+	rate := garbageRate(p.Workload)
+	room = max(min(int(rate)*roomPerRate, int(machine/memoryParts))/workers, leastRoom)
 	var last, longest time.Duration
 	for _, at := range append(collections(p), p.End()) {
 		last, longest = at, max(longest, at-last)
 	}
-	return room, min(int(p.Workload.Appends.Rate*longest.Seconds())*garbagePerAppend/workers, room)
+	return room, min(int(rate*longest.Seconds())*garbagePerAppend/workers, room)
 }
 
 func (h *workerHeap) collect() {

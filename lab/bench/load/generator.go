@@ -128,10 +128,7 @@ func newGenerator(config Config) *generator {
 // newPacers connects this share's machines, and deals them and their leases to pacers.
 func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 	w := g.workload
-	rate := w.Appends.Rate + w.Discovery.Rate + w.Replays.Rate
-	for _, group := range w.Registrations {
-		rate += float64(group.Live) / group.RenewEvery.D().Seconds()
-	}
+	rate := w.Appends.Rate + w.Discovery.Rate + w.Replays.Rate + w.RenewalRate()
 	wanted := 1 + int(rate/float64(g.Share.Of)/requestsPerPacer)
 
 	var pacers []*pacer

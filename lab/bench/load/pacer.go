@@ -30,6 +30,8 @@ const (
 	maxPendingBytes   = 32 << 20
 	TotalPendingBytes = 4 << 30
 	appendOverhead    = 1 << 10
+
+	mostIdleCallers = 256
 )
 
 // A pacer sends the requests of some machines, each when it falls due. It never blocks.
@@ -50,6 +52,9 @@ type pacer struct {
 	nextExecution                      time.Duration
 	payload                            []byte
 	backlogged                         []*machine
+
+	idleCallers chan blockingCall // Closed when the pacer ends.
+	idle        atomic.Int32      // Counts those who wait on it.
 
 	leases    leaseQueue
 	instances int // How many names it has made.
@@ -87,7 +92,7 @@ func (j job) timeLeft(sent time.Duration) time.Duration {
 }
 
 func newPacer(ctx context.Context, g *generator, number int) (p *pacer, err error) {
-	p = &pacer{generator: g, ctx: ctx, rand: g.Plan.random(drawsOfPacer, number), phases: g.Plan.phases()}
+	p = &pacer{generator: g, ctx: ctx, rand: g.Plan.random(drawsOfPacer, number), phases: g.Plan.phases(), idleCallers: make(chan blockingCall)}
 	p.extra = rand.New(rand.NewPCG(p.rand.Uint64(), p.rand.Uint64()))
 	p.payload = make([]byte, g.workload.Appends.Size.Max)
 	if g.Plan.Thin {
@@ -106,6 +111,7 @@ func (p *pacer) run() {
 	if p.thin != nil {
 		defer p.thin.Close()
 	}
+	defer close(p.idleCallers)
 	defer p.releaseLeases()
 
 	p.nextAppend = p.appendAfter(p.Plan.Begin())
@@ -273,12 +279,30 @@ func (p *pacer) send(m *machine, j job) bool {
 // call makes a request for which the client has only a blocking method.
 func (p *pacer) call(m *machine, request func(*machineClient)) {
 	m.requests.Add(1)
-	p.tasks.Go(func() {
-		defer m.requests.Add(-1)
-		if c := m.awaitClient(p.ctx); c != nil {
-			request(c)
+	select {
+	case p.idleCallers <- blockingCall{m, request}:
+	default:
+		p.tasks.Go(func() { p.makeCalls(blockingCall{m, request}) })
+	}
+}
+
+type blockingCall struct {
+	machine *machine
+	request func(*machineClient)
+}
+
+// makeCalls makes one call, and then waits for more, unless enough others do. A new goroutine
+// for each would spend a tenth of the call on growing its stack.
+func (p *pacer) makeCalls(call blockingCall) {
+	for open := true; open; p.idle.Add(-1) {
+		if c := call.machine.awaitClient(p.ctx); c != nil {
+			call.request(c)
 		}
-	})
+		call.machine.requests.Add(-1)
+		if open = p.idle.Add(1) <= mostIdleCallers; open {
+			call, open = <-p.idleCallers
+		}
+	}
 }
 
 // post has the pacer's goroutine make a call.

@@ -186,6 +186,14 @@ func Parse(data []byte) (*Workload, error) {
 	return w, nil
 }
 
+// RenewalRate returns the renewals a second, once all leases are registered.
+func (w *Workload) RenewalRate() (rate float64) {
+	for _, group := range w.Registrations {
+		rate += float64(group.Live) / group.RenewEvery.D().Seconds()
+	}
+	return rate
+}
+
 // Scaled returns a copy with the rates, links, registrations, watchers and machines
 // multiplied by factor. A count that was not zero stays at least one.
 func (w *Workload) Scaled(factor float64) *Workload {
