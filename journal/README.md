@@ -188,6 +188,8 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## Other decisions
 
+- [A large run's record is checked by shard, on several cores](checking-on-many-cores.md)
+- [A relay's channels follow the spacing of both their ends](relayed-packets.md)
 - [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 
 ## Superseded
