@@ -31,7 +31,8 @@ type Config struct {
 	// place of a connection to each. Both are drawn from all the nodes, or with OnlyAddrs from Addrs.
 	//
 	// It is off because the hop adds about 3 ms to a call, and a fifth to the nodes' CPU. Turn it on if
-	// a connection from every client to every node is too many (journal/relay.md).
+	// a connection from every client to every node is too many (journal/relay.md), or if a large
+	// cluster is short of packets (journal/relayed-packets.md).
 	Relay bool
 	// Timeout bounds a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration

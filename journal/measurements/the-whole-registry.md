@@ -19,4 +19,20 @@ These are from profiles on 14 cores, at scales 0.3 to 0.5.
 | A worker's room for garbage counts renewals and look-ups. | It went by the appends alone, which this workload hardly has. |
 | The bench reuses the goroutines of its blocking calls. | Each new one grew its stack. |
 
-Together they took the clients from 5.3 cores to 4.6 at scale 0.3, in one pair of runs, with longest waits of 204 and 271 ms for the silent node. They were not timed apart. The last two gain a user of the client nothing.
+They were not timed apart, and the last two gain a user of the client nothing.
+
+## Half of it passes
+
+`tideline bench workloads/scale/registry.json --scale 0.5` has 7,500 clients, 300,000 leases and 60,000 watchers. fb24bcf4 and d0a6a85e ran in turn on 32 threads, whose host withheld under 0.1 core. No run broke a promise or lost a live lease.
+
+| | before | after |
+| --- | --- | --- |
+| longest append wait for the silent node, ms | 208, 315, 139 | 188, 146, 145 |
+| longest delivery wait for it | 315, 347, 277 | 295, 240, 325 |
+| longest append wait of the run | 208, 315, 139 | 188, 146, 269 |
+| calm p99 of appends | 27, 27, 21 | 24, 22, 20 |
+| calm p99 of renewals | 24, 25, 20 | 22, 21, 19 |
+| client cores | 12.6, 12.2, 12.3 | 11.8, 11.8, 11.5 |
+| server cores | 9.5, 9.2, 9.3 | 9.2, 9.2, 9.0 |
+
+So the changes save 5% of the clients' CPU, where one pair at scale 0.3 had suggested 13%. The waits are within each other's range. The whole workload would need over 40 threads even once it is steady, so it was not run again.
