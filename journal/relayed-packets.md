@@ -35,7 +35,7 @@ These are the simulator's p99s in ms, for three seeds. It had ten nodes, 120 rel
 | the first two changes | 117, 82, 109 | 163, 202, 176 | 1,560, 2,070, 1,640 |
 | with the longer spacing of the two ends | not run | 141, 143, 131 | 1,490, 2,060, 1,600 |
 
-**The first two raise the load at which the cluster collapses, and don't shorten waits below it.** Twelve real nodes agree. With 9,900 packets a second each, the median was 2.3 and 4.5 s before, and 116 ms in the one run after that finished. With 11,700, three pairs on a machine whose host withheld 0.5 to 6.6 cores showed nothing: p99s of 385, 177 and 1,580 ms before, and 1,500, 190 and 317 after. The third change has run only in the simulator.
+**The first two raise the load at which the cluster collapses, and don't shorten waits below it.** Twelve real nodes agree. With 9,900 packets a second each, the median was 2.3 and 4.5 s before, and 116 ms in the one run after that finished. With 11,700, three pairs on a machine whose host withheld 0.5 to 6.6 cores showed nothing: p99s of 385, 177 and 1,580 ms before, and 1,500, 190 and 317 after. With the third change too, two runs at 11,700 on a quieter machine had medians of 58 and 59 ms, p99s of 182 and 157, and 487 and 384 ms for a silent node. No older build ran beside them.
 
 ## What lost, or was not built
 
