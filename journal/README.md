@@ -189,7 +189,9 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 ## Other decisions
 
 - [A node's timers visit only its own shards](a-nodes-fixed-cost.md)
+- [A large run's record is checked by shard, on several cores](checking-on-many-cores.md)
 - [Deadlines no longer undo the spacing of turns, and acknowledgements stay as they are](packets-between-nodes.md)
+- [A relay's channels follow the spacing of both their ends](relayed-packets.md)
 - [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 
 ## Superseded
