@@ -127,7 +127,7 @@ func TestAStoppingNodeSealsAFewShardsAtATime(t *testing.T) {
 	})
 	leaving.Stop()
 	s.expect(len(sealed) == shards, "it left %d of its %d shards", len(sealed), shards)
-	atMost(s, "shards that were down at once", most, shards/2)
+	atMost(s, "shards that were down at once", most, shards*2/5)
 }
 
 func TestEachNodeProposesItsClosesTogether(t *testing.T) {
