@@ -13,6 +13,7 @@
 // (clientcore/gate.go). The node holds its answers until it has all of that packet's, and
 // sends them with the deliveries that have gathered (link.go). It holds nothing for over 2T.
 // A link with few requests has a shorter T (density.go).
+// A relayed client's answers that miss their exchange share one packet in each T.
 //
 // To everything else, a held message is one that the network has delayed. So nothing here is needed for safety.
 package exchange
@@ -62,7 +63,7 @@ func (s *Schedule) Flush(now time.Duration) (next time.Duration) {
 		if l.due > now && s.spacing > 0 {
 			return l.due
 		}
-		l.release()
+		l.release(now)
 	}
 	return 0
 }

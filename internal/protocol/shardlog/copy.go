@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -31,10 +32,11 @@ func (s *Shard) sendCopies(now time.Duration) {
 			targets = append(targets, replica.Node)
 		}
 	}
+	lone := s.log.Map.ClusterVersion() >= api.ClusterVersion4 && s.endsWithLoneRecord()
 	for i, node := range targets {
 		if !slices.Contains(r.holders, node) && !slices.Contains(targets[:i], node) {
 			e := s.log.ToNode(node, peer.Control)
-			e.Copies = append(e.Copies, peer.Copy{At: s.at(), Range: r.tail})
+			e.Copies = append(e.Copies, peer.Copy{At: s.at(), Range: r.tail, Lone: lone})
 		}
 	}
 }
@@ -65,6 +67,14 @@ func (s *Shard) copy(from peer.Sender, c peer.Copy) {
 		s.log.sync(func() { s.copy(from, c) })
 		return
 	}
+	if s.mustNoteCopy(c) {
+		s.copying = false
+		s.log.store.NoteCopy(s.ID, c.At.Epoch, func() {
+			s.notedCopy = c.At.Epoch
+			s.onCopy(from, c)
+		})
+		return
+	}
 	s.bring(c.At.Epoch, gaps[0], func(_ record.Page, err error) {
 		if s.copying = err == nil; s.copying {
 			s.log.sync(func() { s.copy(from, c) })
@@ -72,8 +82,16 @@ func (s *Shard) copy(from peer.Sender, c peer.Copy) {
 	})
 }
 
+// mustNoteCopy reports whether a follower is about to fetch a last record that perhaps only the writer has. A later
+// recovery would otherwise take that record for one that may have been committed: see endsWithLoneRecord.
+func (s *Shard) mustNoteCopy(c peer.Copy) bool {
+	_, named := s.segment.On(s.log.ID())
+	mayFollow := c.At.Epoch > s.segment.Epoch || c.At == s.at() && named && s.segment.Writer().Node != s.log.ID()
+	return c.Lone && mayFollow && s.notedCopy != c.At.Epoch && s.log.Disk.Held(s.ID, c.At.Epoch).End() < c.Range.To && s.log.store.MayAccept()
+}
+
 func (s *Shard) onCopied(from peer.Sender, c peer.Copy) {
-	if r := s.recovery; r != nil && r.decidedAt != 0 && c == (peer.Copy{At: s.at(), Range: r.tail}) {
+	if r := s.recovery; r != nil && r.decidedAt != 0 && c.At == s.at() && c.Range == r.tail {
 		s.addHolder(from.Node)
 	}
 }

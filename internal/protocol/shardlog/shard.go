@@ -68,6 +68,8 @@ type Shard struct {
 	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
 	troubleSince time.Duration
 	copying      bool
+	// notedCopy is the last epoch of which this boot has synced a note that it copies the tail.
+	notedCopy record.Epoch
 	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
 	// withoutTimers is the offset of a checkpoint on this node's disk that was found to have none: see erasure.go.
