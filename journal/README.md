@@ -188,6 +188,8 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## Other decisions
 
+- [A node's timers visit only its own shards](a-nodes-fixed-cost.md)
+- [Deadlines no longer undo the spacing of turns, and acknowledgements stay as they are](packets-between-nodes.md)
 - [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 
 ## Superseded
