@@ -192,7 +192,7 @@ var healthHeuristics = []Heuristic{
 		story("TestABusyClusterWaitsLongerForAFrozenFollower"), []Edit{
 			{"protocol/placement/replicas.go", "return notYet", "return fit"},
 		}},
-	{"slow-disks-need-room", "a busy cluster catches up stand-ins for two slow disks, which costs more than they do",
+	{"slow-disks-need-room", "a busy cluster catches up stand-ins for two slow disks, and appends wait no less",
 		story("TestABusyClusterKeepsItsCopiesOnTwoSlowDisks"), []Edit{
 			{"protocol/placement/replicas.go", "!s.has(m) || c.HasRoom()", "true"},
 		}},

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -253,12 +254,19 @@ func TestAFlappingNodeComesToRestOnABusyCluster(t *testing.T) {
 }
 
 func TestABusyClusterKeepsItsCopiesOnTwoSlowDisks(t *testing.T) {
+	var ended atomic.Uint64
 	waits := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) time.Duration {
 		s.Nodes[0].SyncTime, s.Nodes[1].SyncTime = 30*time.Millisecond, 30*time.Millisecond
+		before := s.epochs()
 		s.Run(timing.ReplaceAfter)
-		return s.p99In(4 * time.Second)
+		wait := s.p99In(4 * time.Second)
+		ended.Add(uint64(s.epochs() - before))
+		return wait
 	})
 	expectWaits(t, waits, 100*time.Millisecond, 230*time.Millisecond)
+	if n := ended.Load(); n > 3*busySeeds {
+		t.Errorf("%d epochs ended in %d clusters", n, busySeeds)
+	}
 }
 
 // At peak load a cluster has no room most of the time, and nearly every node stalls once while its clients arrive.

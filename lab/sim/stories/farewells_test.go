@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -342,7 +343,13 @@ func TestAVoterStopsThoughItsKeeperNeverAnswers(t *testing.T) {
 }
 
 func TestAStoppingVoterWaitsUntilADeadOneIsReplaced(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	t.Run("today's leader", func(t *testing.T) { stopBesideADeadVoter(t, 0) })
+	// Under this one, a voter doesn't wait for its own vote to move.
+	t.Run("an older leader", func(t *testing.T) { stopBesideADeadVoter(t, api.ClusterVersionCertain) })
+}
+
+func stopBesideADeadVoter(t *testing.T, newest api.ClusterVersion) {
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: newest}})
 	_, dead, stopped := s.castVoters()
 	dead.Crash()
 	s.Run(500 * time.Millisecond)

@@ -116,7 +116,7 @@ func TestAGatewayHearsOfAPlannedHandoverAtOnce(t *testing.T) {
 }
 
 func TestARequestThatIsAheadOfItsNodeWaitsForTheEpoch(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutAgreements)
 	writer, heir, _ := s.cast()
 	epoch := s.Epoch(0)
 	late := s.Hold(all(to(heir), func(m sim.Message) bool { return raft(m) || standings(m) }))
@@ -128,6 +128,7 @@ func TestARequestThatIsAheadOfItsNodeWaitsForTheEpoch(t *testing.T) {
 	request.Epoch = uint64(s.Epoch(0))
 	call := s.Dial(heir).Send(request)
 	s.Run(20 * time.Millisecond)
+	s.expect(len(call.Answers) == 0, "it did not wait for the epoch: %v", call.Answers)
 	late.Release()
 	s.expectCode(call, api.Code_OK)
 }

@@ -50,12 +50,16 @@ func TestRepairOverALongWayHasManyPacksInFlight(t *testing.T) {
 // The peer's newest pack has records that the new disk has taken as a follower, so it goes by a page.
 func TestAPageOfRepairEndsAboveThePacksThatCanBeCopied(t *testing.T) {
 	for _, gap := range []int{95, 98} { // One of them may end just where a pack does.
-		t.Run(fmt.Sprint(gap), func(t *testing.T) { repairBelowAHeldPack(t, gap) })
+		t.Run(fmt.Sprint(gap), func(t *testing.T) { repairBelowAHeldPack(t, gap, node.Tuning{}) })
+		// A simulated pack is a span of offsets, so it has records of two epochs only if no skip lies between them.
+		t.Run(fmt.Sprint(gap, " without skips"), func(t *testing.T) {
+			repairBelowAHeldPack(t, gap, node.Tuning{NewestVersion: api.ClusterVersionCertain, NoHandovers: true})
+		})
 	}
 }
 
-func repairBelowAHeldPack(t *testing.T, gap int) {
-	s := begin(t, sim.Config{Shards: 1, PackRecords: 10})
+func repairBelowAHeldPack(t *testing.T, gap int, tuning node.Tuning) {
+	s := begin(t, sim.Config{Shards: 1, PackRecords: 10, Tuning: tuning})
 	events := s.saveMany(gap)
 	_, _, n := s.cast()
 	held := s.Hold(all(from(n), func(m sim.Message) bool {
