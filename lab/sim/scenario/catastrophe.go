@@ -25,6 +25,8 @@ func (s *story) catastrophe() {
 	if s.Bucket != nil {
 		checkArchive = s.GuardArchive()
 	}
+	// Replicas that restart without a proof can leave records out too. So far the checkers allow no loss, so none was acknowledged.
+	leftOutBefore := slices.DeleteFunc(s.Others(s.retired...), func(n *sim.Node) bool { return !hasRecordsLeftOut(n) })
 	s.WaiveLost()
 	nodes := s.Others(s.retired...)
 	s.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -43,7 +45,7 @@ func (s *story) catastrophe() {
 			if recovery := s.Map().UnconfirmedRecovery(); recovery != 0 {
 				s.users[0].Admin(n, &api.Admin{ConfirmRecovery: recovery})
 			}
-			if s.vouched && n.Running() && slices.ContainsFunc(n.Status().Findings, func(p *api.Problem) bool { return p.Kind == api.ProblemRecordsLeftOut.Name }) {
+			if (s.vouched || slices.Contains(leftOutBefore, n)) && hasRecordsLeftOut(n) {
 				s.users[0].Admin(n, &api.Admin{ConfirmLeftOut: n.Status().MapVersion})
 			}
 		}
@@ -80,6 +82,10 @@ func (s *story) catastrophe() {
 		s.claimAfterCatastrophe()
 		checkArchive()
 	}
+}
+
+func hasRecordsLeftOut(n *sim.Node) bool {
+	return n.Running() && slices.ContainsFunc(n.Status().Findings, func(p *api.Problem) bool { return p.Kind == api.ProblemRecordsLeftOut.Name })
 }
 
 // readWhatIsLeft shows the checkers every value that a shard had, and all of its log.
