@@ -15,6 +15,8 @@ type departures struct {
 	// lastAt is when the last was counted, and away is set until the shard moves back.
 	lastAt time.Duration
 	away   bool
+	// leftSlowWriter is set once it has left one.
+	leftSlowWriter bool
 }
 
 // note takes the reason for which an epoch has just begun.
@@ -24,7 +26,10 @@ func (d *departures) note(reason shardmap.Reason, now time.Duration) {
 	case shardmap.WriterMovingHome, shardmap.ReplicaMovingHome:
 		d.away = false
 	default:
-		separate := d.count == 0 || now-d.lastAt >= timing.Probation
+		// A shard leaves its first slow writer without a wait, so that is a fault of its own however soon it comes.
+		firstSlow := reason == shardmap.WriterSlow && !d.leftSlowWriter
+		d.leftSlowWriter = d.leftSlowWriter || firstSlow
+		separate := d.count == 0 || now-d.lastAt >= timing.Probation || firstSlow
 		if separate && (!d.away || reason == shardmap.WriterSlow) {
 			d.count, d.lastAt = d.count+1, now
 		}
