@@ -35,7 +35,8 @@ func liveHeap() float64 {
 }
 
 func TestAnOldEpochTakesLittleMemory(t *testing.T) {
-	const epochs, mostBytesEach = 1000, 32
+	// The buffers take 3 to 6 MB, depending on how the writes were batched. With fewer epochs, that would decide.
+	const epochs, mostBytesEach = 3000, 22
 	m := newMachine(t, onRealDisk, withFullSizeFiles)
 	empty := liveHeap()
 	check := func(when string) {
