@@ -72,3 +72,7 @@ Both ends of a channel now [keep to the spacing](../relay.md), and an overload m
 - **Bytes fill the tunnel as much as packets do.** Counted by connection at seven times the load, a node sent other nodes 86 MB/s in 10,000 segments, and got as much. By subtraction it sent its clients about 100 MB/s. The tunnel carried all that in packets of about 1,500 bytes, and plain TCP had filled one at 250 MB/s. Ten times the load would need about 265.
 - At four times the load no node that we looked at rationed appends, and about 2% fell behind. We guess that those were the hottest shard's.
 - In the run with faults, the silent node cost 4.7 s, and the restarts 1 to 2.2 s. The 17 nodes that were left of the zone's loss could not carry the load, and appends waited up to 28 s. The check found no broken promise in the whole load, but didn't end: we stopped the nodes while one part was still reading back.
+
+## The fifth question
+
+**At the last commit, does twice Harborline hold through `tenfold-faults.json` with default clients, by a check of the whole record? What do relayed clients gain there, and what does the whole `tenfold.json` do?** It takes the 25 nodes, one to add, 20 machines for the clients and one for the check.
