@@ -221,7 +221,7 @@ var protocolHeuristics = []Heuristic{
 	// Leases and watches.
 	{"short-ttl-extra", "a 1 s lease expires while its holder looks for a detour to the writer",
 		story("TestTheShortestLeaseSurvivesASearchForTheOnlyNodeInReach"), []Edit{
-			{"protocol/silence/silence.go", "min(ttl+timing.ShortTTLExtra, timing.ShortTTL)", "0"},
+			{"protocol/silence/silence.go", "min(ttl+timing.ShortTTLExtra, timing.ShortTTL)", "0*timing.ShortTTL"},
 		}},
 	{"probe-gap", "nearly every renewal costs a probe of its own",
 		story("TestRenewalsThatComeCloseTogetherShareProbes"), []Edit{
