@@ -13,7 +13,7 @@ The list that counts is in `internal/sim/mutants`. These are the entries as we f
 | handover-after | `TestClientsAreConnectedToAReturningNodeBeforeItWrites` | A returning node writes before clients have connected to it (17 to 19 of 20 clients not connected, against 0). |
 | next-home-after | `TestEachShardsFirstEpochIsOpenedOnceByItsFirstHome` | All three homes open a shard's first epoch, and it has to move (32 to 35 epochs for 20 shards, against 20). |
 | wait-for-founders | `TestFirstEpochsWaitForAFounderThatHearsOfTheFoundingLate` | A shard's first epoch leaves out a founder that is just starting, and has to move (28 to 34 epochs, against 20). |
-| paced-moves | `TestAStoppingNodeSealsAFewShardsAtATime` | All of a stopping node's shards are down at once (24 to 36 of 36 shards, against 12 to 15). |
+| paced-moves | `TestAStoppingNodeSealsAFewShardsAtATime` | All of a stopping node's shards are down at once (17 to 31 of 36 shards, against 9 to 12). |
 | seal-only-if-closable | `TestAShardGoesOnWithoutTheEpochStore` | Shards are sealed while the epoch store has no quorum, and stay down. |
 | news-tick | `TestAKilledWriterIsReplacedWithoutWaitingForTicks` | Each step of a failover waits for the next tick (22 ms, against 4). |
 | gather-closes | `TestEachNodeProposesItsClosesTogether` | A node's recoveries end in several maps (9 to 12 maps, against 3 or 4). |
@@ -91,7 +91,7 @@ These are the figures of the entries that were new or had only a table test. `in
 | room | p99 of a busy cluster with a slow node | 56 ms | 125 ms |
 | shared-patience | epochs, at a second node's stall | 0 | 8 |
 | late-replacement | p99 of a busy cluster with a frozen node | 173 ms | 1.2 s |
-| slow-disks-need-room | p99 of a busy cluster with two slow disks | 44 ms | 261 ms |
+| slow-disks-need-room | epochs ended in 20 busy clusters with two slow disks (the p99, once 44 against 261 ms, is now 191 against 205) | 0 | 155 |
 | busy-repair | p99 during repair | 86 to 132 ms | 129 to 179 ms |
 | busy-ends-probation, busy-hands-back | p99, 2 s after a frozen node is back | 14 ms | 192 and 170 ms |
 | shortest-probation | epochs in 6 s, beside a flapping node | 4 | 12 |
