@@ -2,12 +2,17 @@
 
 ## Seeds
 
-The aim was 20,000 new seeds. The cores were shared, and **4,000 ran**. None failed.
+The aim was 20,000 new seeds. The cores were shared, and **14,750 ran**. None failed.
 
 | first seed | seeds | commit |
 | --- | --- | --- |
 | 1622693 | 2,000 | d7e2af9a |
 | 1624693 | 2,000 | fb24bcf4 |
+| 1626693 | 2,000 | 841cde8f |
+| 1628693 | 5,500 | 6dad5ac3 |
+| 1650000 | 3,250 | 6dad5ac3 |
+
+Each of the first three ranges reached every rare branch. The last two ran 250 at a time, too few for that check.
 
 Two seeds had failed in other runs, both on L4. Neither lost anything, and both pass with the mended check, at a commit where they failed.
 
@@ -30,3 +35,5 @@ Six of the 201 were unguarded. Only tests and edits changed.
 | short-ttl-extra | Its edit left an import unused. | It compiles. |
 
 A trial costs a build, so the first five were found with one binary that had 192 of the edits, each behind a switch. That can't see an edit which doesn't compile by itself.
+
+`make heuristics` then ran whole at 3e7fccbf, which has those five mended. It caught 200, and failed on short-ttl-extra, which was caught by itself after its fix. The whole run has not been repeated since, nor after the later changes to the relay and the client.
