@@ -75,3 +75,7 @@ The gentler spacing was [taken out again](../exchanges.md), and writers now leav
 | 0.4.0, with 1.5 cores of one node withheld | still growing | 11.5 to 15 s |
 
 **So the new nodes work off a backlog where 0.4.0 collapses, and the aim of 50 ms is still far off.** The machines were three quarters busy. The run of five minutes with a silent node was not made.
+
+## The last try
+
+**Does the last commit carry the load for five minutes, through a silent node, by a check of the whole record?** That run has never been made. 0.4.0 runs in turn on the same machines.
