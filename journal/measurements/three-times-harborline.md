@@ -1,4 +1,4 @@
-# Three times Harborline, on eight machines
+# Several times Harborline, on 8 to 25 machines
 
 ## The question
 
@@ -46,7 +46,7 @@ Eight nodes now serve 1.6 times what they did, on another set of machines. Twice
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Tideline | direct | 4 times | about 490,000 of 600,000 | 25 s | 1.2 to 2.8 | 0.66 to 0.99 | 78,000 to 130,000, and 100,000 to 177,000 |
 | Tideline | relayed | 4 times | all | 0.75 to 3.4 s | 1.8 to 2.9 | 0.79 to 0.98 | 67,000 to 102,000, and 109,000 to 201,000 |
-| Tideline | relayed | 7 times | 400,000 to 780,000 of 1,050,000 | over 30 s | 2.1 to 3.0 | 0.68 to 0.99 | 66,000 to 100,000, and 133,000 to 212,000 |
+| Tideline | relayed | 7 times | about 550,000 of 1,050,000 | over 30 s | 2.1 to 3.0 | 0.68 to 0.99 | 66,000 to 100,000, and 133,000 to 212,000 |
 | Tideline | relayed | 2 times | all | 170 to 220 ms | 1.4 to 1.9 | 0.71 to 0.82 | 66,000 to 86,000, and 91,000 to 123,000 |
 | the floor, without TLS | thin, direct | 4 times | about 540,000 of 600,000 | 11 s to over 30 | 0.6 to 1.1 | 0.58 to 1.0 | 71,000 to 130,000, and 82,000 to 155,000 |
 
@@ -76,3 +76,27 @@ Both ends of a channel now [keep to the spacing](../relay.md), and an overload m
 ## The fifth question
 
 **At the last commit, does twice Harborline hold through `tenfold-faults.json` with default clients, by a check of the whole record? What do relayed clients gain there, and what does the whole `tenfold.json` do?** It takes the 25 nodes, one to add, 20 machines for the clients and one for the check.
+
+**It is served and safe, but far from the aims, and two of three runs had a blemish.** These are at 3a736601, with TLS and tokens, 1,024 shards and three zones. Each had 48 million appends, and the check of its whole record found no broken promise in about 165 million observations. The hosts withheld 9 to 11 of the clients' 160 cores, and up to 4.7 of a node's 8.
+
+| twice Harborline | direct, 1 | direct, 2 | direct, 3 | relayed | aim, for ten times |
+| --- | --- | --- | --- | --- | --- |
+| calm append p50, ms | 42 | 42 | 37 | 95 | |
+| calm p99 of appends, deliveries and renewals, s | 1.4, 1.6, 0.6 | 1.8, 2.1, 0.4 | 6.2, 4.9, 0.5 | 0.7, 0.5, 0.5 | 0.05 |
+| longest wait: the busiest node goes silent, s | 3.7 | 1.9 | 2.0 | 0.5 | 0.3 |
+| a zone is lost and returns | 5.0 | 12 | over 30 | 15 | 1 |
+| three restarts | 0.9 to 1.8 | 2.3 to 4.5 | 1.0 to 6.6 | 0.9 to 3.8 | 0.15 |
+| a node is added | 2.2 | 1.4 | 2.5 | 16 | 0.15 |
+| failed appends | 0 | 0 | 23 | 0 | 0 |
+| live leases lost | 0 | 1 | 0 | 0 | 0 |
+| the nodes' cores, in 4 s of warm-up | 32 | 32 | 30 | 39 | 110 |
+| the clients' cores | 32 | 33 | 33 | 31 | |
+
+- **The first run's two cuts came 16 s late,** by our mistake. So they fall partly in what it calls calm, and its first two events are not comparable.
+- **The zone's return cost more than its loss** in the two runs whose seconds we looked at, and what followed reaches into "calm". In quiet spells of 8 s, one client machine's p99 was 100 to 350 ms. We guess that catching up and moving a third of the shards back fill tunnels that are already at 0.7 to 0.8. It was not traced.
+- The 23 appends timed out after 30 s, around the zone's return.
+- The lease was lost in the warm-up. Its renewal took 12 s, while one client machine did a third of its work. The bench's holder sends no other renewal meanwhile.
+- Adding a node cost relayed clients seconds, here and at three times the load. That was not traced either.
+- **The whole of `tenfold.json`'s calm load collapsed,** in one run with relayed clients. All 15,000 connected, and renewed about 185,000 leases a second of 200,000. The nodes stored about 480,000 appends a second of 1,500,000, on 2.6 to 3.4 cores each, with their tunnels at 0.72 to 0.96. It was not checked.
+
+So **on this network the largest multiple that is served is three with relayed clients, and no multiple meets the aims.** The nodes were never short of cores, so what they would do on a real network is not known. The five questions took about 380 core-hours.
