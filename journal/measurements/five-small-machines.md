@@ -79,3 +79,13 @@ The gentler spacing was [taken out again](../exchanges.md), and writers now leav
 ## The last try
 
 **Does the last commit carry the load for five minutes, through a silent node, by a check of the whole record?** That run has never been made. 0.4.0 runs in turn on the same machines.
+
+**It carries the load, safely, with over ten times the waits that were the aim.** These ran in this order, at 3a736601, on a fifth set of machines, with TLS and tokens. One node was slow, and ended up with a quarter of the others' writes. The hosts withheld about 5 of the clients' 32 cores.
+
+| nodes and clients | run | acknowledged | calm p50, p99 | the busiest node silent for 9 s | the check |
+| --- | --- | --- | --- | --- | --- |
+| new | 300 s | all 45 million | 157 ms, 8.6 s | The cut came late, and lasted about a second. | no broken promise or lost lease |
+| 0.4.0 | 40 s, calm | about 138,000 a second | one client machine's p99 was 19 s, and growing | | none |
+| new | 300 s | all 45 million | 146 ms, 640 ms | 2.4 s | no broken promise or lost lease |
+
+The first run built a backlog of up to 17 s from its 15th second, with no fault, and took 100 s to work it off. That was not traced. After it, one client machine's p99 was 330 to 700 ms in all but one of twelve spells of 15 s.

@@ -99,4 +99,4 @@ Both ends of a channel now [keep to the spacing](../relay.md), and an overload m
 - Adding a node cost relayed clients seconds, here and at three times the load. That was not traced either.
 - **The whole of `tenfold.json`'s calm load collapsed,** in one run with relayed clients. All 15,000 connected, and renewed about 185,000 leases a second of 200,000. The nodes stored about 480,000 appends a second of 1,500,000, on 2.6 to 3.4 cores each, with their tunnels at 0.72 to 0.96. It was not checked.
 
-So **on this network the largest multiple that is served is three with relayed clients, and no multiple meets the aims.** The nodes were never short of cores, so what they would do on a real network is not known. The five questions took about 380 core-hours.
+So **on this network the largest multiple that is served is three with relayed clients, and no multiple meets the aims.** The nodes were never short of cores, so what they would do on a real network is not known. The last four questions took about 380 core-hours.
