@@ -46,6 +46,9 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## Speed and scale
 
+- [A node's timers visit only its own shards](a-nodes-fixed-cost.md)
+- [Deadlines no longer undo the spacing of turns, and acknowledgements stay as they are](packets-between-nodes.md)
+- [A relay's channels follow the spacing of both their ends](relayed-packets.md)
 - [Appends without allocations](appends-without-allocations.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
@@ -79,6 +82,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
 - [Repair at hundreds of megabytes a second](quick-repair.md)
 - [A batch overwrites its file, and seldom lengthens it](recycled-log-files.md)
+- [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 - [Retention, trims and deletions all leave stubs in the packs](removing-records.md)
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
@@ -176,6 +180,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 - [Amended promises](amended-promises.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
+- [A large run's record is checked by shard, on several cores](checking-on-many-cores.md)
 - [CI runs in lanes, each on its own cores](ci-in-lanes.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [Real faults without root](faults-without-root.md)
@@ -185,14 +190,6 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [The manual says what a user needs, and points to the rest](the-manual.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
-
-## Other decisions
-
-- [A node's timers visit only its own shards](a-nodes-fixed-cost.md)
-- [A large run's record is checked by shard, on several cores](checking-on-many-cores.md)
-- [Deadlines no longer undo the spacing of turns, and acknowledgements stay as they are](packets-between-nodes.md)
-- [A relay's channels follow the spacing of both their ends](relayed-packets.md)
-- [The map puts a deletion and a quota's trim in order](removals-and-a-quotas-trim.md)
 
 ## Superseded
 

@@ -78,3 +78,5 @@ That is about 18 minutes, and the aim is 15. The 250 mutants take 7,300 s of CPU
 One run of CI failed with "no space left on device" after about 300 mutants. Each recompiles everything that imports the edited package, and Go's build cache keeps those objects for five days. We had seen the disk fill on our own machine, emptied the cache by hand, and missed that CI would meet the same.
 
 Each mutant now builds in a cache of its own, which starts as symbolic links to the entries of the user's, and is removed when the mutant has been judged. A new empty cache for the whole run would have had to compile the libraries again, and would still have grown.
+
+With that, a run with an empty cache took 27 minutes on 32 cores, and the disk grew by 11 GB at most.

@@ -88,4 +88,4 @@ The gentler spacing was [taken out again](../exchanges.md), and writers now leav
 | 0.4.0 | 40 s, calm | about 138,000 a second | one client machine's p99 was 19 s, and growing | | none |
 | new | 300 s | all 45 million | 146 ms, 640 ms | 2.4 s | no broken promise or lost lease |
 
-The first run built a backlog of up to 17 s from its 15th second, with no fault, and took 100 s to work it off. That was not traced. After it, one client machine's p99 was 330 to 700 ms in all but one of twelve spells of 15 s.
+The first run built a backlog of up to 17 s within its first minute, with no fault, and took 100 s to work it off. That was not traced. After it, one client machine's p99 was 330 to 700 ms in all but one of twelve spells of 15 s.

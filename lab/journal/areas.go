@@ -21,12 +21,14 @@ var areas = []struct{ heading, names string }{
 		skipping-between-epochs takeover`},
 	{"Failure detection and failover", `bad-links failing-over-at-peak limping links-after-a-partition placing-writers-by-load
 		pushing-routes reacting standbys-and-the-alarm suspicion-timeout the-clients-rush the-longer-failover`},
-	{"Speed and scale", `appends-without-allocations closed-loops cost-of-a-round datagrams dividing-the-turn go-scheduler
+	{"Speed and scale", `a-nodes-fixed-cost packets-between-nodes relayed-packets
+		appends-without-allocations closed-loops cost-of-a-round datagrams dividing-the-turn go-scheduler
 		pacing-by-need prefetching rounds scaling-out several-loops short-of-cpu ten-times-harborline where-the-time-goes`},
 	{"Overload and limits", `bounding-a-shards-state budgets exchanges one-budget overloaded-followers pacing-writes
 		renewals-behind-appends shedding sparse-links two-rules-for-room`},
 	{"Storage, retention and repair", `cheap-packing homes-by-bytes limit-and-tenants long-runs namespaces pack-format
-		quick-repair recycled-log-files removing-records repair-and-room scrub-period steady-packing trimming-by-exact-counts`},
+		quick-repair recycled-log-files removals-and-a-quotas-trim
+		removing-records repair-and-room scrub-period steady-packing trimming-by-exact-counts`},
 	{"Backups and the archive", `archive archive-eras archive-trash backup backup-at-one-moment backups-that-keep-up
 		finishing-the-archive other-histories-in-the-archive restoring-above-the-floor restoring-heads salvage`},
 	{"Disaster recovery", `confirming-a-recovery doubt-after-a-loss moving-disks notices-of-histories one-history-serves
@@ -41,6 +43,7 @@ var areas = []struct{ heading, names string }{
 	{"Security and operations", `authority-lapses formats-that-can-grow oldest-release plain-switches probes reading-input
 		seeing-tenants stamps tokens what-status-counts why-is-it-slow`},
 	{"Code structure", `cutting-the-node request-package state-machines`},
-	{"Testing, measuring and documents", `amended-promises checking-every-record ci-in-lanes comparing-with-rivals faults-without-root
+	{"Testing, measuring and documents", `amended-promises checking-every-record checking-on-many-cores
+		ci-in-lanes comparing-with-rivals faults-without-root
 		heuristics modelling-recovery modelling-the-restart-check sweep the-manual thin-clients-and-the-floor`},
 }
