@@ -118,7 +118,7 @@ type Config struct {
 	// NoHandovers has a writer seal its epoch for every change, as it otherwise does only if it can't plan one. It is for tests.
 	NoHandovers bool
 	// NoTakeovers has followers end no epoch without the epoch store. It is for tests too: it gains nothing, and makes a
-	// failover about 20 ms longer (journal/agreed-takeover.md).
+	// change of epoch 10 to 15 ms longer (journal/agreed-takeover.md).
 	NoTakeovers bool
 }
 
