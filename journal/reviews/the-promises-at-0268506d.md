@@ -17,7 +17,7 @@ The numbers are those of [the checklist](../../docs/contributing/promises.md), w
 
 | promises | checked by | verdict |
 | --- | --- | --- |
-| 1 to 35: bad disks, writes, epochs, reads, watches, early expiry. They include skips, agreed takeovers and watches' standbys. | Every schedule, and the audit | Held. |
+| 1 to 35: bad disks, writes, epochs, reads, watches, early expiry. They include skips, agreed takeovers and watches' standbys. | Every schedule, and the audit | Held, but 32 [broke once in a later run](#twelve-runs-on-the-final-code). |
 | 36 to 39, 41, 42: live holders | The schedules of minorities, racks and outages | Held, but for [the open bug](../bugs/holder-cut-off-with-a-node-loses-its-lock.md). |
 | 40: dead holders | Every schedule | Two runs failed on busy cores: `packs` and `tls`, below. |
 | 44 to 55, 57 to 61: progress, status, herds | The schedules | Held. In the soak, a Go append waited at most 354 ms in 50 of 51 kills, stops, pauses, cuts and power cuts of one node, and once 1.2 s. |
@@ -37,7 +37,7 @@ The numbers are those of [the checklist](../../docs/contributing/promises.md), w
 
 ## The runs
 
-Two or three ran at once, each on its own cores. *Starved* is how many milliseconds of a second a node's most starved thread waited for a core, at the median. Three cores are too few for the heaviest schedules, and over 300 says little about time. Only two ran on 3a736601, which has the last changes to the product.
+Two or three ran at once, each on its own cores. *Starved* is how many milliseconds of a second a node's most starved thread waited for a core, at the median. Three cores are too few for the heaviest schedules, and over 300 says little about time. Only two of these ran on 3a736601, which has the last changes to the product. [Twelve more](#twelve-runs-on-the-final-code) followed.
 
 | run | commit | seed | cores | starved | seconds | faults | acknowledged appends | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -135,3 +135,36 @@ All 167 ran, most at 0268506d on shared cores, without their controls. The 72 ab
 | `catastrophe.go` confirms `records_left_out` that came before the loss | Slightly weaker, and right. The checks of losses were on until then. |
 | `TestAnOldEpochTakesLittleMemory` | As strict for each epoch, and weaker by about 2.5 MB for fixed buffers. |
 | `lab/sim/check/removed.go` | Weaker, and right: it lets a timer's changes go only where its stream's events may. |
+
+## Twelve runs on the final code
+
+A second independent tester ran these at 3cbe64a0, whose product differs from 3a736601 by one comment. Six ran at once, on five or six cores each, and none was repeated. **Eleven passed, and one failed on a time. None lost a write or gave a wrong answer.**
+
+| run | seed | starved | seconds | faults | acknowledged appends | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| partitions | 59852411 | 90 | 335 | 17 | 210,681 | passed |
+| tls | 59852410 | 151 | 223 | 16 | 106,928 | **failed**: L-pulse 1 of 8,960 |
+| upgrade | 59852409 | 140 | 259 | 21 | 93,938 | passed |
+| archive | 59852408 | 190 | 227 | 11 | 98,729 | passed |
+| packs | 59852407 | 111 | 182 | 12 | 77,688 | passed |
+| random | 59852406 | 62 | 242 | 26 | 181,019 | passed |
+| processes | 59852405 | 46 | 195 | 19 | 146,289 | passed |
+| groups | 59852404 | 80 | 145 | 22 | 54,334 | passed |
+| fresh | 59852403 | 116 | 185 | 16 | 67,096 | passed |
+| disks | 59852402 | 50 | 162 | 12 | 127,737 | passed |
+| trim | 59852401 | 71 | 147 | 12 | 112,874 | passed |
+| dead | 59852400 | 50 | 168 | 4 | 106,893 | passed |
+
+**In `tls`, promise 32 broke once.** A gRPC watch of a service resumed 8 s after the last fault had healed, got two progress marks, and then nothing for 5 s. It called again, and had missed no event. The shard's other watchers kept their marks, and the node logged no stall above 21 ms meanwhile. Six watches of other shards had gaps of 2.6 to 4.1 s at about that time. So it is probably the product. The cause was not found. One lead, from reading: `Session.Close` moves the last session into the closed one's place, where it can miss a round of `MarkProgress`. One missed round explains 4 s, but not 5.
+
+### The change to the test of going back
+
+ba1a49c7 changed `TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished`, after a failure in which only the leader refused 0.4.0. The verdict, by reading only, is **weaker, and right**. The assertion is the same, but the test no longer goes back before most nodes have saved that the raise is committed. Its new comment is not exact: a node also saves that by itself, after about a second (`SaveCommitAfter`).
+
+**The failure hid no fault.** A 0.4.0 node that starts after `upgrade finish` has returned may stay up and wait, instead of exiting with the reason. But it can't serve a shard:
+
+- A restarted node is a replica of no open epoch, so it takes no write and answers no read from its own copy until the map gives it a new one.
+- Most voters have synced the raise, so any leader has it, and commits it before any new epoch.
+- 0.4.0 checks each map's version before it uses that map, and exits at version 4.
+
+This test no longer covers that wait.
