@@ -62,7 +62,7 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 
 	await(t, tideline("upgrade", "finish"), "version 4")
 	check(t, c.WaitRepaired(t.Context()))
-	// A follower saves that the raise is committed only with a later change of the map.
+	// A follower saves that the raise is committed with the next change of the map, or about a second later.
 	run(t, installed, "namespace", "set", "later/", "--rate", "1000", "--addr", strings.Join(c.Addrs(), ","))
 	restartWith(released)
 	// A node that had yet to save the raise can't learn of it once the others have refused. It has no quorum either.
