@@ -2,7 +2,7 @@
 
 ## Seeds
 
-The aim was 20,000 new seeds. The cores were shared, and **14,750 ran**. None failed.
+**20,000 new seeds ran, and one failed:** 7303617, which shows [an open bug](../bugs/retry-comes-early-after-a-change-of-writer.md). Only the last range was on the final code.
 
 | first seed | seeds | commit |
 | --- | --- | --- |
@@ -11,8 +11,9 @@ The aim was 20,000 new seeds. The cores were shared, and **14,750 ran**. None fa
 | 1626693 | 2,000 | 841cde8f |
 | 1628693 | 5,500 | 6dad5ac3 |
 | 1650000 | 3,250 | 6dad5ac3 |
+| 7300001 | 5,250 | 0b0ad39e |
 
-Each of the first three ranges reached every rare branch. The last two ran 250 at a time, too few for that check.
+Each of the first three ranges reached every rare branch. The next two ran 250 at a time, too few for that check.
 
 Two seeds had failed in other runs, both on L4. Neither lost anything, and both pass with the mended check, at a commit where they failed.
 
@@ -36,4 +37,4 @@ Six of the 201 were unguarded. Only tests and edits changed.
 
 A trial costs a build, so the first five were found with one binary that had 192 of the edits, each behind a switch. That can't see an edit which doesn't compile by itself.
 
-`make heuristics` then ran whole at 3e7fccbf, which has those five mended. It caught 200, and failed on short-ttl-extra, which was caught by itself after its fix. The whole run has not been repeated since, nor after the later changes to the relay and the client.
+`make heuristics` then ran whole at 3e7fccbf, which has those five mended. It caught 200, and failed on short-ttl-extra, which was caught by itself after its fix. At 0b0ad39e it ran whole again, and caught all 201.

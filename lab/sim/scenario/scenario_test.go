@@ -1,6 +1,10 @@
 package scenario
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harborline/tideline/internal/knownbug"
+)
 
 func TestTheFirstSeeds(t *testing.T) {
 	for outcome := range Sweep(1, 20) {
@@ -19,6 +23,16 @@ func BenchmarkSeed(b *testing.B) {
 // Seven nodes with disks of 16 KiB restart ten times in their first second.
 func TestAFoundingThatFillsItsDisksEndsOnceTheyHaveRoom(t *testing.T) {
 	if err := Run(945030601, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+// Two members have failed one event around a change of writer, and only the later one asked for a delay.
+func TestARetryAfterAChangeOfWriterKeepsItsDelay(t *testing.T) {
+	if knownbug.Expect(t, "retry-comes-early-after-a-change-of-writer", `its handler had asked for`) {
+		return
+	}
+	if err := Run(7303617, nil).Err; err != nil {
 		t.Error(err)
 	}
 }
