@@ -29,10 +29,12 @@ const (
 	ClusterVersionCertain ClusterVersion = 3
 	// ClusterVersion4 has the records, commands and messages that release 0.4.0 doesn't know.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 has those that release 0.5.0 doesn't know.
+	ClusterVersion5 ClusterVersion = 5
 	// OldestClusterVersion is the oldest at which this release serves. A node raises an older cluster to it.
 	OldestClusterVersion = ClusterVersionCertain
 	// NewestClusterVersion is the newest that this release knows, at which it founds a cluster.
-	NewestClusterVersion = ClusterVersion4
+	NewestClusterVersion = ClusterVersion5
 )
 
 // Limits on what a client may send.

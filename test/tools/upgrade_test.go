@@ -60,7 +60,7 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 		await(t, tideline("read", "orders"), events...)
 	}
 
-	await(t, tideline("upgrade", "finish"), "version 4")
+	await(t, tideline("upgrade", "finish"), "version 5")
 	check(t, c.WaitRepaired(t.Context()))
 	// A follower saves that the raise is committed with the next change of the map, or about a second later.
 	run(t, installed, "namespace", "set", "later/", "--rate", "1000", "--addr", strings.Join(c.Addrs(), ","))
@@ -72,7 +72,7 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 		for _, n := range c.Nodes() {
 			end := fmt.Sprint(n.Crash(), n.LogTail())
 			ends += end
-			if strings.Contains(end, "exit status") && strings.Contains(end, "is at version 4") {
+			if strings.Contains(end, "exit status") && strings.Contains(end, "is at version 5") {
 				refused[n.Addr] = true
 			}
 		}
