@@ -48,7 +48,7 @@ func TestAReleasedClusterOpensWithItsPacksAndArchive(t *testing.T) {
 		u.expectError("reading with a revoked token", err, client.ErrDenied)
 		_, err = u.root.AppendWith(deadline(t), "billing/fenced", client.AppendOptions{Fence: client.Fence{Lock: "billing/leader", Token: 1}}, nil)
 		u.expectError("appending with an old fencing token", err, client.ErrFenced)
-		expectTheGroupToGet(t, u.root, a.OnDisks.Unhandled, false)
+		expectTheGroupToGet(t, u.root, Group, GroupStreams, a.OnDisks.Unhandled, false)
 		for _, s := range a.OnDisks.Streams {
 			_, err := u.root.AppendIf(deadline(t), s.Name, s.Last, []byte("new"))
 			check(t, err)
@@ -67,12 +67,12 @@ func TestAReleasedArchiveAndItsBackupRestoreAlike(t *testing.T) {
 				restored := restore(t, source...)
 				read := readWhole
 				if name == "archive" {
-					read = readToLoss // No release has finished its archive.
+					read = readToLoss // These archives are not finished.
 				}
 				got, err := readContentsBy(deadline(t), restored, read)
 				check(t, err)
 				expectContents(t, renumbered(got), renumbered(a.Saved))
-				expectTheGroupToGet(t, restored, a.Saved.Unhandled, name == "archive")
+				expectTheGroupToGet(t, restored, Group, GroupStreams, a.Saved.Unhandled, name == "archive")
 			})
 		}
 	})
@@ -140,10 +140,10 @@ func renumbered(c Contents) Contents {
 }
 
 // expectTheGroupToGet acknowledges as many different events as it wants, and a resync only after a loss. A failover may repeat one.
-func expectTheGroupToGet(t *testing.T, c *client.Client, want []string, afterLoss bool) {
+func expectTheGroupToGet(t *testing.T, c *client.Client, group, streams string, want []string, afterLoss bool) {
 	t.Helper()
 	ctx := deadline(t)
-	member, err := c.Join(ctx, Group, GroupStreams, client.ConsumeOptions{})
+	member, err := c.Join(ctx, group, streams, client.ConsumeOptions{})
 	check(t, err)
 	defer member.Abandon()
 	var got []string

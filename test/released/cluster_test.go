@@ -282,12 +282,12 @@ func (u upgraded) expectError(doing string, err, want error) {
 	}
 }
 
-// upgradeFinishes wants an older cluster to have raised itself to the oldest version, and no further.
+// upgradeFinishes wants an older cluster to have raised itself to the oldest version, and no further. A newer one stays at its own.
 func (u upgraded) upgradeFinishes() {
 	t, ctx := u.t, deadline(u.t)
 	status, err := u.root.Status(ctx)
 	check(t, err)
-	if version := status.Nodes[0].ClusterVersion; version != uint32(api.OldestClusterVersion) {
+	if version := status.Nodes[0].ClusterVersion; version != uint32(max(api.OldestClusterVersion, versionOfFixture(t))) {
 		t.Errorf("the old cluster is at version %d", version)
 	}
 	if version, err := operator.New(u.root).FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {

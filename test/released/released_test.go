@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
@@ -107,4 +108,12 @@ func take(t *testing.T, w *client.Watcher, n int) (records []Record) {
 		}
 	}
 	return records
+}
+
+// versionOfFixture returns the cluster version of the fixture that a test is named for, or 0 if that is no newer than the oldest that serves.
+func versionOfFixture(t *testing.T) api.ClusterVersion {
+	if strings.Contains(t.Name(), "093b2f7d") {
+		return api.ClusterVersion4
+	}
+	return 0
 }

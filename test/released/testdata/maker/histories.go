@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/tideline/test/released"
 )
 
-// These kinds need 5a5ee95c or later.
+// These kinds need 5a5ee95c or later. No later release restores into fewer shards, as merged does.
 func init() {
 	laterKinds["recovered"] = recovered
 	laterKinds["merged"] = merged

@@ -40,7 +40,7 @@ type maker struct {
 func main() {
 	binary := flag.String("binary", "", "the old tideline program")
 	dir := flag.String("dir", "", "where the cluster keeps its files")
-	kind := flag.String("kind", "", "stopped, killed, rebuilt, backup, archived, recovered or merged")
+	kind := flag.String("kind", "", "stopped, killed, rebuilt, backup, archived, recovered, merged or tasks")
 	port := flag.Int("port", 0, "the first node's port")
 	out := flag.String("out", "", "the zip file to write")
 	flag.Parse()
