@@ -14,6 +14,8 @@ tests=(
   TestALocksContextEndsWhenNoNodeAnswers
   TestALockThatHasLapsedExpires
   TestAMemberIsSentAwayFromANodeThatCannotRenewItsLease
+  TestANodeStopsOnTimeBesideAHalfOpenGRPCCaller
+  TestANodeStopsOnTimeWhileItServesABackup
   TestAStoppedMembersCommandEndsWithItsLease
   TestOneTenantCannotHoldAnothersExpiry
   TestRegisterKeepsItsServiceRunningUntilItCanRegisterAgain

@@ -17,16 +17,15 @@ import (
 const idleTimeout = time.Minute
 
 // newGRPCServer returns the server for callers on the port.
-func newGRPCServer(g *guard.Guard) *grpc.Server {
-	return grpc.NewServer(append(g.ServerOptions(),
+func newGRPCServer(g *guard.Guard) guard.Server {
+	return g.NewServer(
 		grpc.MaxConcurrentStreams(4096),
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.MaxRecvMsgSize(guard.MaxMessageBytes),
 		// Fixed windows spare each connection the pings that would size them. The guard sets a stream's.
 		grpc.StaticConnWindowSize(4<<20),
-	)...)
+	)
 }
 
 // dialGRPC is gateway.Gateway.DialNode.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -27,7 +26,8 @@ const flushLimit = 500 * time.Millisecond
 type port struct {
 	peers   *transport.Peers
 	gateway *gateway.Gateway
-	grpc    *grpc.Server
+	guard   *guard.Guard
+	grpc    guard.Server
 	others  *translators
 	stopMux context.CancelFunc
 	serving sync.WaitGroup
@@ -52,7 +52,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 		service.Close()
 		return nil, err
 	}
-	p := &port{peers: peers, gateway: service, grpc: newGRPCServer(l.guard), others: others}
+	p := &port{peers: peers, gateway: service, guard: l.guard, grpc: newGRPCServer(l.guard), others: others}
 	api.RegisterTidelineServer(p.grpc, p.gateway)
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
 	c.serveXDS(p.grpc, l.guard, service)
@@ -80,7 +80,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 // close lets out what the stopped node had still to say, and closes the port.
 func (p *port) close() {
 	p.gateway.EndWatches()
-	defer time.AfterFunc(flushLimit, p.grpc.Stop).Stop()
+	defer time.AfterFunc(flushLimit, p.endCalls).Stop()
 	p.serving.Go(p.grpc.GracefulStop)
 	// Peers take a closed port for a dead node, so their messages go first.
 	p.peers.Close(flushLimit)
@@ -88,4 +88,11 @@ func (p *port) close() {
 	p.others.close()
 	p.serving.Wait()
 	p.gateway.Close()
+}
+
+// endCalls ends all that gRPC would wait for: handlers that still use their clients, and connections that are half open.
+func (p *port) endCalls() {
+	p.guard.DropStrangers()
+	p.gateway.Close()
+	p.grpc.Stop()
 }

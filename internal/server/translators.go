@@ -59,7 +59,7 @@ func newTranslators(c Config, g *guard.Guard, service api.TidelineServer, node m
 }
 
 // serveXDS adds xDS to the port's gRPC server, if any prefix is to be served.
-func (c Config) serveXDS(on *grpc.Server, g *guard.Guard, service *gateway.Gateway) {
+func (c Config) serveXDS(on grpc.ServiceRegistrar, g *guard.Guard, service *gateway.Gateway) {
 	history := func() string { return api.ClusterName(g.Cluster()) + "-" + g.LaterHistory(0) }
 	if len(c.XDSPrefixes) > 0 {
 		discoverypb.RegisterAggregatedDiscoveryServiceServer(on, xds.New(xds.Config{Prefixes: c.XDSPrefixes, Follow: service.Follow, History: history}))

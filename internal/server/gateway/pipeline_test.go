@@ -58,7 +58,7 @@ func slowGateway(t *testing.T, silence time.Duration, reach node.Reach) *Gateway
 
 func serveInMemory(t *testing.T, g api.TidelineServer) api.TidelineClient {
 	gate, listener := guard.New(true, guard.Limits{Bytes: guard.MinBytes}), bufconn.Listen(1<<20)
-	server := grpc.NewServer(gate.ServerOptions()...)
+	server := gate.NewServer()
 	api.RegisterTidelineServer(server, g)
 	go server.Serve(gate.Listen(listener))
 	t.Cleanup(server.Stop)

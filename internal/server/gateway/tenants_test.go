@@ -128,7 +128,7 @@ func openRenewals(t *testing.T, gate *guard.Guard) api.Tideline_RenewPipelineCli
 	g, _ := newGateway(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	server := grpc.NewServer(gate.ServerOptions()...)
+	server := gate.NewServer()
 	api.RegisterTidelineServer(server, g)
 	go server.Serve(gate.Listen(listener))
 	t.Cleanup(server.Stop)

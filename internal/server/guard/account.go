@@ -81,6 +81,8 @@ type Account struct {
 	strangers *Account
 	// lines has a token for a use while one of its gatherings waits for room. The others queue for that.
 	lines [uses]chan struct{}
+	// inflating has a token for each of its messages that has a turn at being inflated, or is in the node's queue for one.
+	inflating chan struct{}
 	// tokensPaidAt is when the tenant will have waited a tokenGap for each token that it has made. Guard.mu guards it.
 	tokensPaidAt time.Time
 }
@@ -155,6 +157,7 @@ func (g *Guard) newAccount(l Limits, connections, bytes *pool) *Account {
 		bytes:       quota{pool: bytes, limit: l.Bytes, useLimit: l.Bytes / 2, hits: &g.hits},
 		strangers:   g.strangers,
 		lines:       [uses]chan struct{}{Answers: make(chan struct{}, 1), Deliveries: make(chan struct{}, 1)},
+		inflating:   make(chan struct{}, inflatedAtOnceForAccount),
 	}
 }
 
@@ -178,6 +181,9 @@ func (g *Guard) strangerAccount() *Account {
 	a.connections.newestFirst, a.bytes.newestFirst = true, true
 	return a
 }
+
+// DropStrangers closes every connection on which no token has been shown.
+func (g *Guard) DropStrangers() { g.strangers.connections.evictAll(Connections) }
 
 // FitDescriptors keeps callers' connections below the process's limit on open files,
 // because a node is stuck while it can't open a file. It returns how many connections all

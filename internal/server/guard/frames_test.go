@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
@@ -86,7 +85,7 @@ func TestUnreadErrorsAreCharged(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			server := grpc.NewServer(g.ServerOptions()...)
+			server := g.NewServer()
 			healthpb.RegisterHealthServer(server, healthpb.UnimplementedHealthServer{})
 			go server.Serve(g.Listen(deafListener{listener}))
 			defer server.Stop()

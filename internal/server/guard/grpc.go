@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -28,23 +26,6 @@ var (
 	errRevoked      = status.Error(codes.Unauthenticated, access.ErrWrong.Error())
 	errOtherCluster = status.Error(codes.Unavailable, "the node is not in the cluster that this client began with: check the addresses, or restart the client once a restore has ended")
 )
-
-// ServerOptions make a gRPC server check the "authorization" metadata of every
-// call but the health check, and charge each call to its caller. A method that
-// package calls doesn't know is for admins.
-func (g *Guard) ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.Creds(connFinder{insecure.NewCredentials()}),
-		grpc.ForceServerCodecV2(newCodec()),
-		grpc.MaxHeaderListSize(maxMetadataBytes),
-		grpc.ReadBufferSize(0), // A frameMeter has one.
-		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.InTapHandle(g.admitCall),
-		grpc.UnaryInterceptor(g.checkUnary),
-		grpc.StreamInterceptor(g.checkStream),
-	}
-}
 
 // connFinder tells each call which Conn it came on. Any TLS has been set up before
 // gRPC gets the connection.
@@ -91,6 +72,8 @@ func (g *Guard) Bearer(header string) (*Pass, error) {
 type wire struct {
 	conn   *Conn
 	stream *stream
+	// payer is the account of the call's headers, which is the strangers' if they have no token.
+	payer *Account
 	// timeout ends the call unless its request arrives.
 	timeout      *time.Timer
 	stopMetering func() int
@@ -138,7 +121,7 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 		return ctx, err
 	}
 	c.wire = wire{
-		conn: on.conn, stream: on.frames.admitted(), stopMetering: on.conn.ExpectRequest(), history: history,
+		conn: on.conn, stream: on.frames.admitted(), payer: account, stopMetering: on.conn.ExpectRequest(), history: history,
 		timeout: time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) }),
 	}
 	context.AfterFunc(ctx, func() {
@@ -158,7 +141,7 @@ func (g *Guard) checkUnary(ctx context.Context, request any, _ *grpc.UnaryServer
 	defer c.hold.Close() // Before the answer leaves, so that the caller's next call finds the room.
 	if c.pass != nil {
 		answer, err = c.serveUnary(ctx, request, handle)
-	} else if err = checkDecoded(request); err == nil {
+	} else {
 		answer, err = handle(ctx, request)
 	}
 	if err != nil {
@@ -183,9 +166,9 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 	c := callOf(stream.Context())
 	defer func() { c.sendElsewhere(c.conn, err) }()
 	answerPlainly(stream.Context())
-	reader, ok := grpc.ServerTransportStreamFromContext(stream.Context()).(messageReader)
-	if !ok {
-		return status.Error(codes.Unimplemented, "this node was built with a version of gRPC whose streams it can't read")
+	reader, err := readerOf(stream.Context())
+	if err != nil {
+		return err
 	}
 	s := &checkedStream{ServerStream: stream, reader: reader, guard: g, call: c}
 	if c.pass == nil { // It watches the node's health, which takes no right, or has yet to show its token.
@@ -218,7 +201,7 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 	}))
 }
 
-// answerPlainly keeps gRPC from compressing answers as the request was. See boundedGzip.
+// answerPlainly keeps gRPC from compressing answers as the request was, since it would then hold a copy that no meteredAnswer counts.
 func answerPlainly(ctx context.Context) {
 	_ = grpc.SetSendCompressor(ctx, "identity") // Fails only if the call is over.
 }
@@ -266,10 +249,10 @@ func (s *checkedStream) Context() context.Context { return s.ctx }
 
 func (s *checkedStream) RecvMsg(request any) error {
 	if s.public {
-		return cmp.Or(s.ServerStream.RecvMsg(request), checkDecoded(request))
+		return s.receive(request)
 	}
 	if err := s.receive(request); err == io.EOF {
-		return status.Error(codes.InvalidArgument, "the call has no request")
+		return errNoRequest
 	} else if err != nil {
 		return err
 	}
@@ -279,7 +262,7 @@ func (s *checkedStream) RecvMsg(request any) error {
 		return err
 	}
 	context.AfterFunc(s.ctx, release)
-	return s.awaitEnd()
+	return awaitEnd(s.reader)
 }
 
 func (s *checkedStream) SendMsg(answer any) error {

@@ -47,7 +47,7 @@ func serve(t *testing.T, g *Guard) func() *grpc.ClientConn {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := grpc.NewServer(g.ServerOptions()...)
+	server := g.NewServer()
 	api.RegisterTidelineServer(server, generous{})
 	healthpb.RegisterHealthServer(server, health.NewServer())
 	go server.Serve(g.Listen(listener))

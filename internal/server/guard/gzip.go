@@ -1,44 +1,73 @@
 package guard
 
 import (
-	"bytes"
 	"compress/gzip"
+	"context"
 	"io"
+	"sync"
 
-	"google.golang.org/grpc/encoding"
-
-	"github.com/harborline/tideline/api"
+	"google.golang.org/grpc/codes"
+	_ "google.golang.org/grpc/encoding/gzip" // gRPC refuses an encoding that it doesn't know. It inflates nothing itself: see Server.
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 )
 
-// MaxMessageBytes has room for the largest write, so that the node itself can say what is too large.
-const MaxMessageBytes = 2 * api.MaxBatchBytes
+// A few kilobytes can become megabytes before they can be charged, so large messages take turns at being inflated.
+// One account has only some of the turns, and no more places than that in the queue for them.
+const inflatedAtOnce, inflatedAtOnceForAccount = 4, 2
 
-// inflating has a token for each message that is being decompressed. A few kilobytes can become
-// megabytes before they can be charged, so thousands of such calls at once would exhaust the memory.
-var inflating = make(chan struct{}, 4)
+// inflating has a token for each turn that is taken.
+var inflating = make(chan struct{}, inflatedAtOnce)
 
-func init() { encoding.RegisterCompressor(boundedGzip{}) }
-
-// boundedGzip lets callers compress their requests. Answers are never compressed, since
-// gRPC would then hold a copy that no meteredAnswer counts.
-type boundedGzip struct{}
-
-func (boundedGzip) Name() string { return "gzip" }
-
-func (boundedGzip) Compress(w io.Writer) (io.WriteCloser, error) { return gzip.NewWriter(w), nil }
-
-func (boundedGzip) Decompress(r io.Reader) (io.Reader, error) {
-	data, err := inflate(r, MaxMessageBytes)
-	return bytes.NewReader(data), err
-}
-
-// inflate decompresses a message that has arrived in full. It stops one byte beyond the limit.
-func inflate(compressed io.Reader, limit int64) ([]byte, error) {
-	inflating <- struct{}{}
-	defer func() { <-inflating }()
-	r, err := gzip.NewReader(compressed)
+// inflate decompresses a message that has arrived in full, and that stays charged while it waits.
+// It stops one byte beyond the limit. Its errors have gRPC codes.
+func (a *Account) inflate(ctx context.Context, compressed mem.BufferSlice, limit int) ([]byte, error) {
+	// What a call has paid for takes no turn, so a renewal waits behind nothing.
+	if compressed.Len() <= freeBytes {
+		plain, err := gunzip(compressed, min(limit, freeBytes))
+		if err != nil || len(plain) <= freeBytes {
+			return plain, err
+		}
+	}
+	release, err := a.awaitTurnToInflate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(r, limit+1))
+	defer release()
+	return gunzip(compressed, limit)
+}
+
+func (a *Account) awaitTurnToInflate(ctx context.Context) (release func(), err error) {
+	select {
+	case a.inflating <- struct{}{}:
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	select {
+	case inflating <- struct{}{}:
+	case <-ctx.Done():
+		<-a.inflating
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return func() {
+		<-inflating
+		<-a.inflating
+	}, nil
+}
+
+// gzipReaders spares each message about 40 KiB of garbage.
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func gunzip(compressed mem.BufferSlice, limit int) (plain []byte, err error) {
+	source := compressed.Reader()
+	defer source.Close()
+	r := gzipReaders.Get().(*gzip.Reader)
+	defer gzipReaders.Put(r)
+	if err = r.Reset(source); err == nil {
+		plain, err = io.ReadAll(io.LimitReader(r, int64(limit)+1))
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "decompressing a message: %v", err)
+	}
+	return plain, nil
 }

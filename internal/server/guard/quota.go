@@ -112,6 +112,19 @@ func (q *quota) leastNeeded() *Reservation {
 	return first(&largest.holds)
 }
 
+func (q *quota) evictAll(use Use) {
+	var evicted []*Reservation
+	q.pool.mu.Lock()
+	for h := first(&q.byUse[use].holds); h != nil; h = first(&q.byUse[use].holds) {
+		h.close()
+		evicted = append(evicted, h)
+	}
+	q.pool.mu.Unlock()
+	for _, victim := range evicted {
+		victim.evict()
+	}
+}
+
 func first(holds *list.List) *Reservation {
 	if holds.Len() == 0 {
 		return nil

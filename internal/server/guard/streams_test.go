@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/harborline/tideline/api"
@@ -48,7 +47,7 @@ func callServiceRaw(t *testing.T, service api.TidelineServer, g *Guard, deaf boo
 	if deaf {
 		listener = deafListener{socket}
 	}
-	server := grpc.NewServer(g.ServerOptions()...)
+	server := g.NewServer()
 	api.RegisterTidelineServer(server, service)
 	healthpb.RegisterHealthServer(server, healthpb.UnimplementedHealthServer{})
 	go server.Serve(g.Listen(listener))
