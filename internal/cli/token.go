@@ -45,9 +45,10 @@ Each right is over the streams, services and saved cursors whose names start wit
 PREFIX, which may be followed by '*'. By itself, '*' is every name.
 
 --from makes a token for each line that 'tideline token list --json' has printed, with that
-name, those rights and that end, as after 'tideline recover'. Each has a new secret, and
-is made by you, so it has a budget of its own. Those that have ended, or whose name is
-taken, are passed over, so you can repeat a run that was cut short.`,
+name, those rights and that end, as after 'tideline recover'. Each has a new secret. It
+has its old maker if this run makes that too, and is otherwise made by you. Those that
+have ended, or whose name is taken, are passed over, so you can repeat a run that was
+cut short. Nothing is made if any of the file is not understood.`,
 		Example: `  tideline token create root --admin '*' --certs pki/10.0.0.1
   tideline token create billing --read orders/ --read billing/ --write billing/ --expires 90d
   tideline token create prometheus --monitor
