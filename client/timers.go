@@ -144,13 +144,31 @@ func (c *Client) ListTimers(ctx context.Context, q TimerQuery) (TimerPage, error
 	if q.Stream != "" {
 		return c.listTimersIn(ctx, cluster.ShardOf(q.Stream), q, limit)
 	}
-	pages, err := eachShard(ctx, c, func(ctx context.Context, shard uint32) (TimerPage, error) {
-		return c.listTimersIn(ctx, shard, q, min(limit, 2*limit/cluster.Shards+4)) // As in ListStreams.
-	})
-	if err != nil {
-		return TimerPage{}, err
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	// Each shard gives its likely share, as in ListStreams. Those that may have more for this page are asked again, for more each time.
+	parts, page := make([]TimerPage, cluster.Shards), TimerPage{}
+	asks := func(uint32) bool { return true }
+	for share := min(limit, 2*limit/cluster.Shards+4); ; share = min(4*share, api.MaxListedTimers) {
+		parts, err = eachShard(ctx, c, func(ctx context.Context, shard uint32) (TimerPage, error) {
+			if !asks(shard) {
+				return parts[shard], nil
+			}
+			rest := q
+			rest.After = cmp.Or(parts[shard].Next, q.After)
+			more, err := c.listTimersIn(ctx, shard, rest, share)
+			return TimerPage{append(parts[shard].Timers, more.Timers...), more.Next}, err
+		})
+		if err != nil {
+			return TimerPage{}, err
+		}
+		page = firstTimers(parts, limit)
+		mayHaveMore := func(part TimerPage) bool { return part.Next != "" && (page.Next == "" || part.Next < page.Next) }
+		if !slices.ContainsFunc(parts, mayHaveMore) {
+			return page, nil
+		}
+		asks = func(shard uint32) bool { return mayHaveMore(parts[shard]) }
 	}
-	return mergeTimers(pages, limit), nil
 }
 
 func (q TimerQuery) check() error {
@@ -187,27 +205,24 @@ func (c *Client) listTimersIn(ctx context.Context, shard uint32, q TimerQuery, l
 
 func (t Timer) key() string { return api.TimerKey(t.Stream, t.ID) }
 
-// mergeTimers joins the shards' pages, as far as all of them have come.
-func mergeTimers(pages []TimerPage, limit int) (merged TimerPage) {
+// firstTimers returns the page that the shards' parts make, as if each were all that its shard has. It has a Next only if it is full.
+func firstTimers(parts []TimerPage, limit int) (page TimerPage) {
 	var all []Timer
-	for _, page := range pages {
-		all = append(all, page.Timers...)
-		if page.Next != "" {
-			merged.Next = min(cmp.Or(merged.Next, page.Next), page.Next)
-		}
+	for _, part := range parts {
+		all = append(all, part.Timers...)
 	}
 	slices.SortFunc(all, func(a, b Timer) int { return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.ID, b.ID)) })
 	bytes := 0
 	for i, t := range all {
-		if merged.Next != "" && t.key() > merged.Next {
-			break
-		}
-		if i == limit || bytes >= api.TimerPageBytes {
-			merged.Next = all[i-1].key()
-			break
-		}
-		merged.Timers = append(merged.Timers, t)
+		page.Timers = append(page.Timers, t)
 		bytes += len(t.Stream) + len(t.ID) + len(t.Data) + len(api.EncodeHeaders(t.Headers))
+		if len(page.Timers) < limit && bytes < api.TimerPageBytes {
+			continue
+		}
+		if i+1 < len(all) || slices.ContainsFunc(parts, func(part TimerPage) bool { return part.Next != "" }) {
+			page.Next = t.key()
+		}
+		break
 	}
-	return merged
+	return page
 }

@@ -273,3 +273,9 @@ This line is new, and changes no earlier one. See [the bug](bugs/timers-payload-
 ## Deletions without a quorum
 
 No numbered line changed. The guarantees said that a shard serves while two of its replicas can talk, and now add that a deletion or a trim may wait for a quorum in a namespace that trims at its quota. That is the price of [putting the two in order](removals-and-a-quotas-trim.md): saved data comes before promptness.
+
+## 164 and 165: timers beside absent members
+
+- **Old 164:** It never fires before most members' clocks have passed its time.
+- **New 164:** The same, and: If its writer has heard no more than half of the members since it started, most of those count, and at least two.
+- **Why:** 164 and 165 contradicted each other while [half of the members were absent](bugs/timers-stop-without-half-the-members.md), and it was asked that a timer fire whenever its shard would take the append. With right clocks no timer is early, nor with one wrong clock. 165 now also says that one timer holds up no other stream's.

@@ -14,12 +14,12 @@ type admissionCheck func(*shard, *write) verdict
 
 // admission has the checks of a new write, in order. The first that doesn't admit it decides.
 // resources is the part that a refusal must pass too, since that is a record like any other.
-// eventChecks is the part that a timer's event must pass, which has no session.
+// eventChecks is the part that a timer's event must pass after checkTarget. That has no session.
 var admission, resources, eventChecks []admissionCheck
 
 func init() { // A check can handle its request again, so these can't be initializers.
 	resources = []admissionCheck{(*shard).checkBacklog, (*shard).checkDisks}
-	eventChecks = []admissionCheck{(*shard).checkTarget, (*shard).checkDisks, (*shard).checkLimit, (*shard).checkQuota}
+	eventChecks = []admissionCheck{(*shard).checkDisks, (*shard).checkLimit, (*shard).checkQuota}
 	admission = []admissionCheck{
 		(*shard).checkToken,
 		(*shard).checkLoss,

@@ -52,18 +52,30 @@ func (s timerLog) IsBeingRestored() bool { return s.set.host.Map.IsBeingRestored
 // NamespaceOf implements timers.Log.
 func (s timerLog) NamespaceOf(stream string) string { return s.set.quotas.Of(stream).Prefix }
 
+// Namespaces implements timers.Log. A removal leaves the revision as it is, but shortens the list.
+func (s timerLog) Namespaces() uint64 {
+	return uint64(s.set.host.Map.TableRevision)<<32 | uint64(len(s.set.quotas.Accounts()))
+}
+
 // Fire implements timers.Log.
-func (s timerLog) Fire(t timers.Timer) (_ record.Offset, reason string) {
+func (s timerLog) Fire(t timers.Timer) (record.Offset, timers.Wait) {
 	w := s.set.spare.take()
 	defer s.set.spare.release(w)
 	event := &api.Write{Name: t.Stream, Events: [][]byte{[]byte(t.Data)}, Headers: t.EventHeaders()}
 	w.Write = machine.Write{Write: event, Tenant: t.Tenant, Offset: s.Next()}
 	w.priority = operation.Appends
 	if s.Backlog(event.SizeVT()) >= 1 {
-		return 0, "the node has too many uncommitted writes"
+		return 0, timers.Wait{Reason: "the node has too many uncommitted writes"}
+	}
+	if v := s.checkTarget(w); v != admitted {
+		return 0, timers.Wait{Reason: v.message, For: timers.ItsStream}
 	}
 	if v := s.firstVerdict(eventChecks, w); v != admitted {
-		return 0, v.message
+		wait := timers.Wait{Reason: cmp.Or(v.message, "its append would be refused")}
+		if v.code == api.Code_FULL && v.then != sayRate { // Room is short, in a quota or on a disk.
+			wait.For = timers.ItsSize
+		}
+		return 0, wait
 	}
 	if len(s.targets) > 0 {
 		s.touchTarget(w)
@@ -75,7 +87,7 @@ func (s timerLog) Fire(t timers.Timer) (_ record.Offset, reason string) {
 	s.Append([]record.Record{parts.EncodeIn(s.Slab())}, nil)
 	s.noteEvents(t.Stream, 1)
 	s.set.served.timers++
-	return w.Offset, ""
+	return w.Offset, timers.Wait{}
 }
 
 // wakeTimers gives the shard its turns at firing, if it has timers and this node writes it.
@@ -131,6 +143,17 @@ func (set *Set) FireTimers(now time.Duration) {
 	f.shards = append(f.shards[served:], f.shards[:served]...)
 }
 
+// whyClocksHold says why a time that has passed for this node has not for timers. Otherwise it returns "".
+func (set *Set) whyClocksHold(unixMs int64) string {
+	switch passed := set.clock.PassedByMost(set.host.Now()); {
+	case passed == 0:
+		return "this node has started, and waits to hear more members' clocks"
+	case passed < unixMs:
+		return "most members' clocks have not passed their time: check their time synchronization"
+	}
+	return ""
+}
+
 // describeTimers gives advice and reports no problem, since one tenant's quota can make timers wait.
 func (set *Set) describeTimers(status *api.NodeStatus) {
 	counts, now := new(api.TimerCounts), set.clock.UnixMsAt(set.host.Now())
@@ -139,7 +162,7 @@ func (set *Set) describeTimers(status *api.NodeStatus) {
 		if overdue, earliest := s.timers.DueBy(now - api.TimerOverdue.Milliseconds()); overdue > 0 {
 			counts.Overdue += uint64(overdue)
 			counts.OverdueMs = max(counts.OverdueMs, uint64(now-earliest))
-			counts.Reason = cmp.Or(counts.Reason, s.whyTimersAreHeld(), s.timers.Waits())
+			counts.Reason = cmp.Or(counts.Reason, s.whyTimersAreHeld(), s.timers.Waits(), set.whyClocksHold(earliest))
 		}
 	}
 	if counts.Pending > 0 {

@@ -1,7 +1,8 @@
 package timers
 
 import (
-	"slices"
+	"cmp"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
@@ -28,8 +29,26 @@ type Log interface {
 	// NamespaceOf returns the prefix of a stream's namespace.
 	NamespaceOf(stream string) string
 	// Fire appends a timer's event, or says why it must wait.
-	Fire(Timer) (_ record.Offset, reason string)
+	Fire(Timer) (record.Offset, Wait)
+	// Namespaces returns a number that changes when NamespaceOf may have.
+	Namespaces() uint64
 }
+
+// A Wait says why a timer can't fire yet. It has no Reason if the timer has fired.
+type Wait struct {
+	Reason string
+	For    Obstacle
+}
+
+// An Obstacle says which other timers of a line would have to wait too.
+type Obstacle uint8
+
+const (
+	// ItsLine holds up all of them, ItsSize those that are as large, and ItsStream those of its stream.
+	ItsLine Obstacle = iota
+	ItsSize
+	ItsStream
+)
 
 // dueTimers has the writer's lines. With the zero value it begins again at the earliest timer.
 type dueTimers struct {
@@ -40,8 +59,12 @@ type dueTimers struct {
 	byOwner map[owner]*line
 	// inLine counts the lines' places, of which some may have ended since.
 	inLine int
+	// tooLarge has each held stream that waits for room, by the key of its first timer.
+	tooLarge map[string]*heldStream
 	// nowMs is the time that LineUp was last given.
 	nowMs int64
+	// namespaces is the Log's number for those that the lines were made by.
+	namespaces uint64
 }
 
 type owner struct {
@@ -55,6 +78,7 @@ type line struct {
 	// reason says why its first timer could not fire, which is tried again at retryAt.
 	reason  string
 	retryAt time.Duration
+	aside   aside
 }
 
 // noteSet follows a timer's addition to the table. Replacements must not make the lines grow without bound while they wait.
@@ -98,10 +122,10 @@ func (m *Machine) join(p place, log Log) {
 // LineUp puts the timers whose time is at most unixMs in line, up to a number of them, and returns how many it has.
 func (m *Machine) LineUp(unixMs int64, most int, log Log) (joined int) {
 	d := &m.due
-	if unixMs < timeOf(d.reached)-jitterMs { // The clocks have gone back.
+	if unixMs < timeOf(d.reached)-jitterMs || d.namespaces != log.Namespaces() { // The clocks have gone back, or streams have other lines.
 		*d = dueTimers{}
 	}
-	d.nowMs = unixMs
+	d.nowMs, d.namespaces = unixMs, log.Namespaces()
 	for _, p := range d.behind {
 		m.join(p, log)
 	}
@@ -126,10 +150,12 @@ func (m *Machine) Fire(now time.Duration, most int, log Log) (used int) {
 	for turns := len(d.lines); turns > 0 && used < most && m.proposals.firing < mostFiring; turns-- {
 		l := d.lines[0]
 		d.lines = d.lines[1:]
-		if now >= l.retryAt {
-			used += m.fireLine(l, now, max((most-used)/turns, 1), log)
+		share := max((most-used)/turns, 2)
+		held := m.fireAside(&l.aside, now, share/2, log)
+		if used += held; now >= l.retryAt {
+			used += m.fireLine(l, now, max(share-held, 1), log)
 		}
-		if len(l.places) > 0 {
+		if len(l.places) > 0 || len(l.aside.byStream) > 0 {
 			d.lines = append(d.lines, l)
 		} else {
 			delete(d.byOwner, l.owner)
@@ -139,37 +165,62 @@ func (m *Machine) Fire(now time.Duration, most int, log Log) (used int) {
 }
 
 func (m *Machine) fireLine(l *line, now time.Duration, most int, log Log) (used int) {
-	for l.reason = ""; len(l.places) > 0 && used < most; {
+	for l.reason = ""; len(l.places) > 0 && used < most && timeOf(l.places[0]) <= m.due.nowMs; {
 		p := l.places[0]
-		if timeOf(p) > m.due.nowMs {
+		stream, _, _ := strings.Cut(p.key(), " ")
+		if s := l.aside.byStream[stream]; s != nil {
+			s.places, l.places = append(s.places, p), l.places[1:]
+			used++
+			continue
+		}
+		e := m.at(p)
+		weight, wait := m.fireOne(e, log)
+		switch used += weight; {
+		case wait.Reason == "":
+			l.places = m.due.dropFirst(l.places)
+		case wait.For == ItsLine:
+			l.reason, l.retryAt = wait.Reason, now+timing.Sweep
 			return used
+		default:
+			m.due.hold(&l.aside, &heldStream{stream: stream, places: []place{p}, wait: wait, bytes: len(e)})
+			l.places = l.places[1:]
 		}
-		used++
-		e, key := m.at(p), p.key()
-		t := e.decode()
-		// An uncommitted change ends this one. If the epoch ends first, the next writer begins new lines.
-		if _, changed := m.proposals.of(t.Stream, key); !changed && e != "" {
-			var offset record.Offset
-			offset, l.reason = log.Fire(t)
-			if l.reason != "" {
-				l.retryAt = now + timing.Sweep
-				return used
-			}
-			m.proposals.begin(offset)
-			m.proposals.end(key, offset, 1+len(e)/weightBytes)
-			used += len(e) / weightBytes
-		}
-		l.places[0] = ""
-		l.places = l.places[1:]
-		m.due.inLine--
 	}
 	return used
 }
 
+// fireOne is done with a place's timer, which is "" if that has ended, unless it says why that must wait.
+func (m *Machine) fireOne(e entry, log Log) (weight int, _ Wait) {
+	if e == "" {
+		return 1, Wait{}
+	}
+	t, key := e.decode(), e.key()
+	// An uncommitted change ends this one. If the epoch ends first, the next writer begins new lines.
+	if _, changed := m.proposals.of(t.Stream, key); changed {
+		return 1, Wait{}
+	}
+	offset, wait := log.Fire(t)
+	if wait.Reason != "" {
+		return 1, wait
+	}
+	weight = 1 + len(e)/weightBytes
+	m.proposals.begin(offset)
+	m.proposals.end(key, offset, weight)
+	return weight, Wait{}
+}
+
+func (d *dueTimers) dropFirst(places []place) []place {
+	places[0] = ""
+	d.inLine--
+	return places[1:]
+}
+
 // Waits returns why some line's timers can't fire, or "".
 func (m *Machine) Waits() string {
-	if i := slices.IndexFunc(m.due.lines, func(l *line) bool { return l.reason != "" }); i >= 0 {
-		return m.due.lines[i].reason
+	for _, l := range m.due.lines {
+		if reason := cmp.Or(l.reason, l.aside.reason()); reason != "" {
+			return reason
+		}
 	}
 	return ""
 }

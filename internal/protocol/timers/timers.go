@@ -199,6 +199,7 @@ func (m *Machine) applyChange(stream string, c change, offset record.Offset) {
 		m.end(old)
 	} else {
 		m.remove(old)
+		m.due.noteEnd(old)
 		m.noteSet(m.add(c.entry(stream, offset)))
 	}
 	m.proposals.applied(key, offset)
@@ -207,6 +208,7 @@ func (m *Machine) applyChange(stream string, c change, offset record.Offset) {
 // end removes a timer, unless it is "". The room of one that ends is free only now, and not when that is proposed.
 func (m *Machine) end(t entry) {
 	m.remove(t)
+	m.due.noteEnd(t)
 	m.room.Release(t.charge())
 }
 

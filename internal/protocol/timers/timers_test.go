@@ -28,10 +28,13 @@ type bench struct {
 	// full has the namespaces that take no events.
 	full  map[string]bool
 	nowMs int64
+	// paused has the streams that take none, and no payload of tooLarge bytes fits, unless that is 0.
+	paused          map[string]bool
+	tooLarge, tries int
 }
 
 func newBench() *bench {
-	b := &bench{room: machine.NewRoom(1 << 30), follower: New(machine.NewRoom(1 << 30)), full: map[string]bool{}, nowMs: epochMs}
+	b := &bench{room: machine.NewRoom(1 << 30), follower: New(machine.NewRoom(1 << 30)), full: map[string]bool{}, nowMs: epochMs, paused: map[string]bool{}}
 	b.writer = New(b.room)
 	b.writer.Shard = b
 	return b
@@ -41,6 +44,7 @@ func (b *bench) LatestTime() int64         { return b.nowMs }
 func (*bench) IsUnsure(uint64) bool        { return false }
 func (*bench) IsBeingRestored() bool       { return false }
 func (b *bench) next() record.Offset       { return record.Offset(len(b.log)) }
+func (*bench) Namespaces() uint64          { return 0 }
 func (*bench) NamespaceOf(s string) string { return s[:1] }
 
 func (b *bench) append(p record.Parts) record.Offset {
@@ -48,12 +52,17 @@ func (b *bench) append(p record.Parts) record.Offset {
 	return b.next() - 1
 }
 
-func (b *bench) Fire(t Timer) (record.Offset, string) {
-	if b.full[b.NamespaceOf(t.Stream)] {
-		return 0, "full"
+func (b *bench) Fire(t Timer) (record.Offset, Wait) {
+	switch b.tries++; {
+	case b.paused[t.Stream]:
+		return 0, Wait{"paused", ItsStream}
+	case b.full[b.NamespaceOf(t.Stream)]:
+		return 0, Wait{Reason: "full"}
+	case b.tooLarge > 0 && len(t.Data) >= b.tooLarge:
+		return 0, Wait{"large", ItsSize}
 	}
 	fields := record.Fields{}.WithTime(b.nowMs).With(record.TagTimer, []byte(t.ID))
-	return b.append(record.Parts{Kind: record.Event, Name: t.Stream, Fields: fields, Data: []byte(t.Data)}), ""
+	return b.append(record.Parts{Kind: record.Event, Name: t.Stream, Fields: fields, Data: []byte(t.Data)}), Wait{}
 }
 
 // propose makes a write whose caller has seen the log up to an offset.
@@ -133,7 +142,7 @@ func (b *bench) replay(t *testing.T) map[string]change {
 
 func TestEveryTimerEndsByExactlyOneRecordWhateverIsUncommitted(t *testing.T) {
 	streams := []string{"a", "a!", "a/1", "b", "b/1"}
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		b, random := newBench(), rand.New(rand.NewPCG(seed, 0))
 		for step := range 400 {
 			stream, id := streams[random.IntN(len(streams))], fmt.Sprint(random.IntN(3))
@@ -156,6 +165,9 @@ func TestEveryTimerEndsByExactlyOneRecordWhateverIsUncommitted(t *testing.T) {
 				b.tick(random.IntN(6))
 			case n < 39:
 				b.full[stream[:1]] = random.IntN(2) == 0
+				if seed >= 200 {
+					b.paused[stream], b.tooLarge = random.IntN(2) == 0, random.IntN(4)
+				}
 			default:
 				b.failOver(t)
 			}
@@ -168,6 +180,8 @@ func TestEveryTimerEndsByExactlyOneRecordWhateverIsUncommitted(t *testing.T) {
 			t.Fatalf("seed %d: the writer takes %d bytes to be used, and %d are", seed, got, want)
 		}
 		clear(b.full)
+		clear(b.paused)
+		b.tooLarge = 0
 		b.nowMs += 1000
 		b.tick(1000)
 		b.commit(len(b.log))
@@ -272,4 +286,44 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%d timers and %d bytes are left", decoded.Len(), decoded.bytes)
 		}
 	})
+}
+
+func TestTimersThatDoNotFitCostLittleAndHoldUpOnlyTheirStreams(t *testing.T) {
+	b := newBench()
+	b.tooLarge = 30
+	for i := range 1000 {
+		b.set(fmt.Sprint("s/large-", i), "t", epochMs-3, strings.Repeat(".", 90))
+	}
+	b.set("s/medium", "first", epochMs-2, strings.Repeat(".", 30))
+	b.set("s/medium", "second", epochMs-1, "")
+	b.set("s/small", "t", epochMs, "")
+	run := func() (fired []string) {
+		b.commit(len(b.log))
+		from := len(b.log)
+		b.nowMs += 1000
+		b.tick(10_000)
+		for _, e := range b.log[from:] {
+			id, _ := e.Record.Timer()
+			fired = append(fired, api.TimerKey(string(e.Record.Name()), string(id)))
+		}
+		return fired
+	}
+	if fired := run(); fmt.Sprint(fired) != "[s/small t]" || b.writer.Waits() != "large" {
+		t.Errorf("%q have fired, and the rest wait for %q", fired, b.writer.Waits())
+	}
+	if b.tries = 0; len(run()) > 0 || b.tries != 1 {
+		t.Errorf("%d were tried again", b.tries)
+	}
+	b.set("s/large-7", "behind", epochMs, "")
+	run()
+	b.propose(api.OpCancelTimer, "s/large-7", &api.TimerChange{Id: "t"}, 0, b.next())
+	if fired := run(); fmt.Sprint(fired) != "[s/large-7 behind]" {
+		t.Errorf("%q have fired once a large one was cancelled", fired)
+	}
+	if b.tooLarge = 60; fmt.Sprint(run()) != "[s/medium first s/medium second]" {
+		t.Error("the stream that fits has not fired in order")
+	}
+	if b.tooLarge = 0; len(run()) != 999 {
+		t.Error("some have not fired, though all fit")
+	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/host"
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -29,6 +28,12 @@ type Clock struct {
 	fraction time.Duration
 	others   map[shardmap.NodeID]int64
 	sorted   []int64
+	// sent has when this node's recent heartbeats left, oldest first.
+	sent []sending
+	// waited is how long the node has run, as of comparedAt, since it last heard a member's clock for the first time.
+	waited, comparedAt time.Duration
+	// isPartial is set while "most members" means most of those that have been heard. See countVoices.
+	isPartial bool
 	// most is the latest clock that most members are not behind, or 0 while too few have been heard.
 	most int64
 	// steady is what most members' clocks have shown since steadySince, which is 0 until most have agreed.
@@ -38,7 +43,9 @@ type Clock struct {
 }
 
 // New returns a clock that goes by read, which is this machine's, until its first Tick.
-func New(h *host.Host, read func() time.Time) *Clock { return &Clock{host: h, read: read} }
+func New(h *host.Host, read func() time.Time) *Clock {
+	return &Clock{host: h, read: read, others: map[shardmap.NodeID]int64{}}
+}
 
 func differ(a, b int64) bool { return max(a-b, b-a) > timing.ClockLead.Milliseconds() }
 
@@ -54,15 +61,19 @@ func (c *Clock) compare(now time.Duration, members []shardmap.Member) {
 	}
 	slices.Sort(c.sorted)
 	c.median = c.sorted[(len(c.sorted)-1)/2] // In a tie, the earlier clock does less harm.
-	c.most = 0
-	if majority := len(members)/2 + 1; len(c.sorted) >= majority {
+	voices := c.countVoices(now, len(members))
+	if c.isPartial && voices == len(members) { // What a few clocks have shown must not hold most of them back.
+		c.steadySince, c.jumpedAt = 0, 0
+	}
+	c.most, c.isPartial = 0, voices < len(members)
+	if majority := voices/2 + 1; len(c.sorted) >= majority {
 		c.most = c.sorted[len(c.sorted)-majority]
 	}
 	c.bounded = c.own
 	if differ(c.own, c.median) {
 		c.bounded = c.median
 	}
-	if c.isShownByMost(len(members)) || c.steadySince != 0 && 2*len(c.sorted) > len(members) {
+	if c.isShownByMost(voices) || c.steadySince != 0 && 2*len(c.sorted) > voices {
 		c.followJump(now)
 	}
 	if c.isHeldBack() {
@@ -100,7 +111,7 @@ func (c *Clock) followJump(now time.Duration) {
 
 // SteadyFor returns how long most members' clocks have run without a jump.
 func (c *Clock) SteadyFor(now time.Duration) time.Duration {
-	if c.steadySince == 0 || c.jumpedAt != 0 {
+	if c.steadySince == 0 || c.jumpedAt != 0 || c.isPartial {
 		return 0
 	}
 	return now - c.steadySince
@@ -175,19 +186,6 @@ func (c *Clock) Base() int64 { return c.bounded }
 // Latest returns the clock that is furthest ahead, of those that the node has heard.
 func (c *Clock) Latest() int64 {
 	return slices.Max(slices.AppendSeq([]int64{c.own, c.steady}, maps.Values(c.others)))
-}
-
-// Tell adds this machine's clock to a heartbeat.
-func (c *Clock) Tell(beat *peer.Heartbeat, now time.Duration) {
-	beat.UnixMs = c.own + now.Milliseconds()
-}
-
-// Hear takes a member's clock from its heartbeat.
-func (c *Clock) Hear(from shardmap.NodeID, beat *peer.Heartbeat, now time.Duration) {
-	if c.others == nil {
-		c.others = map[shardmap.NodeID]int64{}
-	}
-	c.others[from] = beat.UnixMs - now.Milliseconds()
 }
 
 // UnixMsAt returns the time of day, in milliseconds, at a time of the node's monotonic clock.

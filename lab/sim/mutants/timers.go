@@ -3,7 +3,7 @@ package mutants
 // ofTimers breaks the rules of timers. Each is named after the check that should catch it.
 var ofTimers = []Mutant{
 	{"T1a", "a timer fires though its cancellation is on its way", []Edit{
-		{"protocol/timers/due.go", `!changed && e != ""`, `(changed || true) && e != ""`},
+		{"protocol/timers/due.go", `t.Stream, key); changed {`, `t.Stream, key); changed && false {`},
 	}},
 	{"T1b", "a stream's deletion leaves its timers", []Edit{
 		{"protocol/timers/timers.go", "\t\t\tm.end(t)\n", "\t\t\t_ = t\n"},
