@@ -1,6 +1,6 @@
 # A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches
 
-**Open.** Rank 364: While one token begins hundreds of prefix watches at a node, its new gRPC or HTTP watches there can wait for over 5 s, and are silent meanwhile unless they set `waiting`, as the packages do. A gRPC watch that had just resumed after faults was once silent for 5 s too, for a cause that is unknown and has no test. It missed no event.
+**Open.** Rank 364: While one token begins hundreds of prefix watches at a node, its new gRPC or HTTP watches there can wait for over 5 s, and are silent meanwhile unless they set `waiting`, as the packages do.
 
 **How it shows.** [An independent review](../reviews/of-waiting-pipelines-and-turns.md) found it. Promise 32 says that such a silence means that the node hears from none of the watch's shards. On three real nodes with 256 shards and no fault, one node was given 900 prefix watches at once, and then 20 of a stream. In two runs, 1 and 3 of those 20 had their first event after 6 to 12.5 s. With 600 prefix watches, none took over 3.8 s. The machine's load average was over 400. A watcher that follows the rules goes to another node, and misses nothing.
 
@@ -27,3 +27,5 @@ The refusals and repeats take the CPU that the watches need, and such a node can
 **Tests.** `TestAWatchInLineGetsWaitingOnlyIfItAsks` has the pulse. `TestANewWatchBehindItsTokensCrowdIsNotSilent`, which doesn't ask, and `TestASessionWithManySubscriptionsIsNotOvertakenForLong` are expected to fail.
 
 **A silence that may be another bug.** [The last independent check](../reviews/the-promises-at-0268506d.md) saw it once among 8,960 looks at a watch's pulse, in its `tls` schedule.
+
+Both of those silences fit [another bug](marks-pass-over-old-sessions.md), which is fixed.

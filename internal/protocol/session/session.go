@@ -28,8 +28,9 @@ type Conn = watch.Conn
 type Session struct {
 	set  *Set
 	conn Conn
-	// index is its place in Set.sessions.
+	// index is its place in Set.sessions, and inMarking that in the line for progress marks.
 	index      int
+	inMarking  *list.Element
 	closed     bool
 	traces     latency.Pending
 	prefetched prefetch.Once
@@ -61,6 +62,7 @@ func (set *Set) Open(conn Conn) *Session {
 	s := &Session{set: set, conn: conn, index: len(set.sessions), budget: Budget{Watches: unlimited{}, Scans: unlimited{}}}
 	s.subscriptions.byID = map[uint64]*list.Element{}
 	set.marking.stops++
+	s.inMarking = set.marking.line.PushBack(s)
 	set.sessions = append(set.sessions, s)
 	return s
 }
@@ -79,6 +81,7 @@ func (s *Session) Close() {
 	}
 	s.set.closing = append(s.set.closing, s)
 	s.set.marking.dropStop()
+	s.set.marking.line.Remove(s.inMarking)
 	for len(s.waiting) > 0 {
 		s.nextWaiting()
 	}

@@ -64,8 +64,11 @@ func (s *subscriptions) markedTogether() int {
 
 // marking is where a node is in its round of progress marks.
 type marking struct {
-	// session is the index of the one that is being visited, which has left marks to come.
-	session, left int
+	// line has every session, in the order of their next visits, so that none is passed over as others come and go.
+	// The one that is visited has left marks to come.
+	line    list.List
+	visited *Session
+	left    int
 	// stops is the length of a round: one for each session, and one for each subscription.
 	// owed is how many are due.
 	stops int
@@ -194,17 +197,17 @@ func (set *Set) MarkProgress(elapsed time.Duration) {
 	m := &set.marking
 	m.owed += float64(m.stops) * float64(min(elapsed, timing.LongestTick)) / float64(api.ProgressInterval)
 	for m.owed >= 1 && len(set.sessions) > 0 {
-		if m.left == 0 || m.session >= len(set.sessions) {
-			m.session = (m.session + 1) % len(set.sessions)
-			s := set.sessions[m.session]
-			m.left = s.subscriptions.line.Len()
+		if m.left == 0 || m.visited.closed {
+			m.visited = m.line.Front().Value.(*Session)
+			m.line.MoveToBack(m.line.Front())
+			m.left = m.visited.subscriptions.line.Len()
 			m.owed--
-			s.refreshRoutes()
+			m.visited.refreshRoutes()
 		}
-		// Its subscriptions may have ended, or it may have, and marks that are charged must be real.
-		m.left = min(m.left, set.sessions[m.session].subscriptions.line.Len())
-		marks := min(m.left, set.sessions[m.session].subscriptions.markedTogether())
-		set.sessions[m.session].mark(marks)
+		// Its subscriptions may have ended, and marks that are charged must be real.
+		m.left = min(m.left, m.visited.subscriptions.line.Len())
+		marks := min(m.left, m.visited.subscriptions.markedTogether())
+		m.visited.mark(marks)
 		m.left -= marks
 		m.owed -= float64(marks)
 	}
