@@ -279,3 +279,9 @@ No numbered line changed. The guarantees said that a shard serves while two of i
 - **Old 164:** It never fires before most members' clocks have passed its time.
 - **New 164:** The same, and: If its writer has heard no more than half of the members since it started, most of those count, and at least two.
 - **Why:** 164 and 165 contradicted each other while [half of the members were absent](bugs/timers-stop-without-half-the-members.md), and it was asked that a timer fire whenever its shard would take the append. With right clocks no timer is early, nor with one wrong clock. 165 now also says that one timer holds up no other stream's.
+
+## 212: a refused name beside others
+
+- **Old:** A name outside the prefixes or the token's read right ends gRPC's stream with `PERMISSION_DENIED`. Envoy gets no endpoints for it, and its others go on.
+- **New:** The stream ends if it is for such names alone. Envoy, and a caller with one stream for all its targets, get no endpoints for it, and their others go on.
+- **Why:** ending that stream [froze a process's other services](bugs/xds-in-node.md). Nobody gets a list that it didn't before.

@@ -30,7 +30,7 @@ const xdsBootstrap = `{
     "channel_creds": [{"type": "tls", "config": {"ca_certificate_file": %q}}],
     "server_features": ["xds_v3"]
   }],
-  "node": {"id": "checkout", "metadata": {"tideline_token": %q}}
+  "node": {"id": "checkout", "locality": {}, "metadata": {"tideline_token": %q}}
 }`
 
 // An xdsCaller makes one call to payments/api, and returns who answered. Only with wait does that wait for a list.

@@ -1,12 +1,12 @@
 package xds
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	discoverypb "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
@@ -35,16 +35,6 @@ var (
 
 type call = discoverypb.AggregatedDiscoveryService_StreamAggregatedResourcesServer
 
-// A request is what is kept of a DiscoveryRequest. Its nonce doesn't matter, since each has all the names
-// that its caller wants. Nor does a rejection: the list would be the same if it were sent again.
-type request struct {
-	kind  string
-	names []string
-	// history is that of the last answer of this kind that the caller has taken, on any stream, or empty.
-	history string
-	bytes   int
-}
-
 // A stream is one call. All but receive runs in the call's goroutine.
 type stream struct {
 	*Server
@@ -53,15 +43,18 @@ type stream struct {
 	pass   *guard.Pass
 	// hold is charged for the requests.
 	hold *guard.Reservation
-	// wake is the stream's channel among the readers of its feeds.
-	wake chan struct{}
+	// wake is the stream's channel among the readers of its feeds, and tells of requests too.
+	wake  chan struct{}
+	inbox inbox
 
 	// asked has the latest request of each kind.
 	asked    map[string]request
 	services map[string]*subscription
 	// cameFrom is the history of the first request for endpoints.
 	cameFrom string
-	answers  uint64
+	// forAllTargets is set once the caller has said so, or has named a refused service beside another.
+	forAllTargets bool
+	answers       uint64
 }
 
 type subscription struct {
@@ -89,11 +82,17 @@ func (s *Server) StreamAggregatedResources(c call) error {
 func (s *stream) serve(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	requests := make(chan request)
-	go func() { end(s.receive(ctx, requests)) }()
+	go func() { end(s.receive()) }()
 	for {
+		// A caller that has ended its side still gets the answers to what it had asked.
+		ended := context.Cause(ctx)
+		for _, r := range s.inbox.take() {
+			if err := s.onRequest(r); err != nil {
+				return err
+			}
+		}
 		heldBack, err := s.sendLists()
-		if err != nil {
+		if err = cmp.Or(err, ended); err != nil {
 			return err
 		}
 		var retry <-chan time.Time
@@ -101,62 +100,25 @@ func (s *stream) serve(ctx context.Context) error {
 			retry = time.After(retryInterval)
 		}
 		select {
-		case r := <-requests:
-			if err := s.onRequest(r); err != nil {
-				return err
-			}
 		case <-s.wake:
 		case <-retry:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			if cause := context.Cause(ctx); cause != io.EOF {
+				return cause
+			}
 		}
 	}
-}
-
-func (s *stream) receive(ctx context.Context, requests chan<- request) error {
-	for {
-		r, err := s.next()
-		if err != nil {
-			return err
-		}
-		select {
-		case requests <- r:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-// next returns the next request, and has charged it.
-func (s *stream) next() (request, error) {
-	message, err := s.call.Recv()
-	switch {
-	case err != nil:
-		return request{}, err
-	case message.TypeUrl != endpointsKind && fixedResources[message.TypeUrl] == nil:
-		return request{}, status.Errorf(codes.Unimplemented, "Tideline serves listeners, clusters and endpoints, and not %.200q", message.TypeUrl)
-	case len(message.ResourceNames) > maxNames:
-		return request{}, errTooManyNames
-	}
-	r := request{kind: message.TypeUrl, names: slices.Compact(slices.Sorted(slices.Values(message.ResourceNames))), bytes: len(message.VersionInfo)}
-	r.history, _, _ = strings.Cut(message.VersionInfo, "/")
-	for _, name := range r.names {
-		r.bytes += nameBytes + len(name)
-	}
-	if !s.hold.Take(r.bytes) {
-		return request{}, errNoRoom
-	}
-	return r, nil
 }
 
 func (s *stream) onRequest(r request) error {
+	s.forAllTargets = s.forAllTargets || r.forAllTargets
 	before, hasAsked := s.asked[r.kind]
 	if hasAsked && slices.Equal(r.names, before.names) {
-		s.hold.Give(r.bytes)
+		s.hold.Give(r.bytes())
 		return nil
 	}
 	s.asked[r.kind] = r
-	s.hold.Give(before.bytes)
+	s.hold.Give(before.bytes())
 	if r.kind == endpointsKind {
 		if !hasAsked {
 			s.cameFrom = r.history
@@ -166,14 +128,27 @@ func (s *stream) onRequest(r request) error {
 	if !hasAsked && len(r.names) == 0 || slices.Contains(r.names, "*") {
 		return errWildcard
 	}
+	return s.sendFixed(r)
+}
+
+// sendFixed answers a request for listeners or clusters. Those tell nothing but their names, and to leave one out would say that
+// it has been deleted, though another node may serve it. So a name is refused when its endpoints are asked for.
+// But a stream that is for refused names alone ends at once, which is how most of gRPC's resolvers show a reason.
+func (s *stream) sendFixed(r request) error {
 	answer := &discoverypb.DiscoveryResponse{TypeUrl: r.kind}
+	var refusal error
+	servesAny := s.forAllTargets
 	for _, name := range r.names {
-		// To leave one of these out would say that it has been deleted, though another node may serve it.
-		if err := s.allow(&s.pass.Rights, name); err != nil {
-			return err
+		err := s.allow(&s.pass.Rights, name)
+		refusal, servesAny = cmp.Or(refusal, err), servesAny || err == nil
+		if status.Code(err) != codes.InvalidArgument {
+			answer.Resources = append(answer.Resources, pack(fixedResources[r.kind](name)))
 		}
-		answer.Resources = append(answer.Resources, pack(fixedResources[r.kind](name)))
 	}
+	if !servesAny && refusal != nil {
+		return refusal
+	}
+	s.forAllTargets = s.forAllTargets || refusal != nil
 	return s.send(answer)
 }
 
