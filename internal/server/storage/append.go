@@ -239,6 +239,7 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 		l.stalls.Note("log sync", stall.Disk, took, "bytes", len(batch.Bytes))
 	}
 	if err != nil {
+		cutOffUnsynced(h.output, batch.Pos)
 		l.fail(err) // Under the lock, or the janitor could save a sidecar that lists this batch.
 		return err
 	}
@@ -258,6 +259,7 @@ func (l *recordLog) startFile(h *head, number uint64) (err error) {
 	if h.output, err = l.openNew(h, f); err != nil {
 		return err
 	}
+	l.note.set(fileKey(f.fileID), 0)
 	f.hasTail = true
 	h.length = f.recycledBytes
 	h.active.Store(f)

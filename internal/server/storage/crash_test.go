@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -32,7 +33,10 @@ type promises struct {
 // busyLife opens a Store and uses all of it: the log rotates and is dropped, and
 // checkpoints and Raft items are replaced. It keeps p up to date, and returns
 // early if the Store fails.
-func busyLife(m *machine, p *atomic.Pointer[promises]) {
+func busyLife(m *machine, p *atomic.Pointer[promises]) { busyLifeUntil(m, p, nil, 0) }
+
+// busyLifeUntil also returns once giveUp is closed, and leaves the Store's chores some time after each round.
+func busyLifeUntil(m *machine, p *atomic.Pointer[promises], giveUp <-chan struct{}, rest time.Duration) {
 	s, err := m.open()
 	if err != nil {
 		return
@@ -46,6 +50,8 @@ func busyLife(m *machine, p *atomic.Pointer[promises]) {
 			return true
 		case err := <-m.failures:
 			m.failures <- err
+			return false
+		case <-giveUp:
 			return false
 		}
 	}
@@ -81,6 +87,7 @@ func busyLife(m *machine, p *atomic.Pointer[promises]) {
 		}
 		now.raftItems++
 		promise()
+		time.Sleep(rest)
 	}
 }
 
@@ -96,6 +103,12 @@ func checkPromises(t *testing.T, fs vfs.FS, p *promises) {
 	t.Helper()
 	m := newMachine(t, func(m *machine) { m.fs = fs })
 	defer m.stop()
+	m.checkPromises(p)
+}
+
+func (m *machine) checkPromises(p *promises) {
+	t := m.t
+	t.Helper()
 	id := m.store.Identity()
 	if p.identity.Node != 0 && id.Node != p.identity.Node || p.identity.Cluster != 0 && id != p.identity {
 		t.Fatalf("identity is %+v, want %+v", id, p.identity)

@@ -45,16 +45,22 @@ const (
 type soundness struct {
 	// finding is 0 while the disk is sound, and otherwise the latest value of findings.
 	finding, findings atomic.Uint64
-	// inLog is set if one of them was in the log.
-	inLog atomic.Bool
+	// inLog is set if one of them has lost records for good, and unread has those that may not have.
+	inLog  atomic.Bool
+	unread unreadFiles
 	// changing keeps clearDamage apart from a cure.
 	changing sync.Mutex
 }
+
+func (s *soundness) lostRecords() bool { return s.inLog.Load() || s.unread.any() }
 
 func (s *soundness) note() { s.finding.Store(s.findings.Add(1)) }
 
 // loadSoundness takes up what earlier boots knew.
 func (e *env) loadSoundness() error {
+	if err := e.loadUnread(); err != nil {
+		return err
+	}
 	_, err := e.dir.fs.Stat(e.dir.join(soundName))
 	if isDamage(err) {
 		e.sound.note()
@@ -75,6 +81,25 @@ func (e *env) reportDamage(path string, why error) error {
 // cureDamage reports damage, and then runs cure, which must not wait for room.
 // The path is a sidecar's only if its log file has lost nothing.
 func (e *env) cureDamage(path string, why error, cure func() error) error {
+	holdsRecords := func(name string) bool { return strings.HasPrefix(path, e.dir.join(name)) }
+	if slices.ContainsFunc([]string{logDir, packsDir, manifestName}, holdsRecords) && !strings.HasSuffix(path, sidecarSuffix) {
+		return e.cureFinding(path, why, cure, e.recordLoss)
+	}
+	return e.cureHarmless(path, why, cure)
+}
+
+// cureHarmless is cureDamage for a finding that costs no record.
+func (e *env) cureHarmless(path string, why error, cure func() error) error {
+	return e.cureFinding(path, why, cure, func() error { return nil })
+}
+
+func (e *env) recordLoss() error {
+	e.sound.inLog.Store(true)
+	return e.dir.remove(soundLogName)
+}
+
+// cureFinding has record say what the finding has cost, before the cure.
+func (e *env) cureFinding(path string, why error, cure, record func() error) error {
 	e.note.void()
 	e.damage.Add(1)
 	e.logger.Warn("found damage on the disk", "file", path, "error", why)
@@ -84,12 +109,8 @@ func (e *env) cureDamage(path string, why error, cure func() error) error {
 	// Until the cure has shown what is lost, the node may think that nothing is, and ask
 	// for the damage to be cleared. A second finding makes that request out of date.
 	defer e.sound.note()
-	holdsRecords := func(name string) bool { return strings.HasPrefix(path, e.dir.join(name)) }
-	if slices.ContainsFunc([]string{logDir, packsDir, manifestName}, holdsRecords) && !strings.HasSuffix(path, sidecarSuffix) {
-		e.sound.inLog.Store(true)
-		if err := e.dir.remove(soundLogName); err != nil {
-			return err
-		}
+	if err := record(); err != nil {
+		return err
 	}
 	if err := e.removeSoundFile(); err != nil {
 		return err
@@ -112,7 +133,7 @@ func (e *env) clearDamage(finding uint64) error {
 		return nil
 	}
 	var err error
-	if log := e.dir.sub(logDir); e.sound.inLog.Load() && !log.isMissing() && log.listingDamage() == nil {
+	if log := e.dir.sub(logDir); e.sound.lostRecords() && !log.isMissing() && log.listingDamage() == nil {
 		err = e.markLogDirectory() // It may have been emptied under this boot, and the next would find that again.
 	}
 	for _, name := range []string{soundLogName, soundName} {
@@ -120,9 +141,13 @@ func (e *env) clearDamage(finding uint64) error {
 			err = e.dir.replace(name, nil)
 		}
 	}
+	if unread := e.sound.unread.matching(func(unreadFile) bool { return true }); err == nil && len(unread) > 0 {
+		err = e.removeFlags(unread)
+	}
 	if isNoRoom(err) {
 		return nil // The node will ask again.
 	} else if err == nil {
+		e.sound.unread.forgetTakenBack()
 		e.sound.inLog.Store(false)
 		e.sound.finding.CompareAndSwap(finding, 0)
 	}

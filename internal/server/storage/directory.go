@@ -81,7 +81,7 @@ func (d directory) claim() (io.Closer, error) {
 }
 
 func (d directory) lock() (io.Closer, error) {
-	lock, err := d.fs.Lock(d.join(lockName))
+	lock, err := lockInPlace(d)
 	if _, unopened := errors.AsType[*fs.PathError](err); unopened {
 		return nil, fmt.Errorf("lock data directory: %w", err)
 	} else if err != nil {

@@ -33,8 +33,10 @@ type env struct {
 	// running is unset inside Open, while the node isn't running.
 	running atomic.Bool
 
-	sound    soundness
-	note     note
+	sound soundness
+	note  note
+	// lastNote is the last process's, if that is about this directory, until Open has made another.
+	lastNote noteValues
 	yielding yielding
 
 	failedMu sync.Mutex
@@ -73,7 +75,7 @@ func (e *env) fail(err error) {
 		e.failed = err
 	}
 	e.failedMu.Unlock()
-	e.note.void()
+	e.note.disprove()
 	if first {
 		e.logger.Error("a write to the disk failed", "error", err)
 		e.onFail(err)

@@ -14,7 +14,7 @@ func (s *Store) Usage() disk.Usage {
 func (s *Store) Damage() uint64 { return s.sound.finding.Load() }
 
 // LostRecords implements disk.Health.
-func (s *Store) LostRecords() bool { return s.sound.inLog.Load() }
+func (s *Store) LostRecords() bool { return s.sound.lostRecords() }
 
 // MarkDamaged implements disk.Health.
 func (s *Store) MarkDamaged() {

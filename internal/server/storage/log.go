@@ -218,6 +218,10 @@ func (l *recordLog) load(f *file) error {
 		return nil
 	}
 	index, size, scanErr := l.scan(f)
+	unsaved := errors.Is(err, fs.ErrNotExist)
+	if unsaved && isFailedRead(scanErr) && l.cutOffAsNoted(l.dir, f.logName, fileKey(f.fileID)) {
+		index, size, scanErr = l.scan(f)
+	}
 	if scanErr != nil && !isDamage(scanErr) {
 		return scanErr
 	}
@@ -228,9 +232,13 @@ func (l *recordLog) load(f *file) error {
 	save := func() error { return l.saveSidecar(f, index, size) }
 	// After a crash, a missing sidecar and a torn last batch are to be expected.
 	switch {
-	case !errors.Is(err, fs.ErrNotExist) && !cutShort && scanErr == nil && size > 0 && index.Intact == size:
+	case !unsaved && !cutShort && scanErr == nil && size > 0 && index.Intact == size:
 		return l.cureDamage(l.dir.join(f.sidecarName), err, save)
-	case !errors.Is(err, fs.ErrNotExist):
+	case isFailedRead(scanErr) && unsaved:
+		return l.cureUnread(l.dir.join(f.logName), unreadFile{name: f.logName}, scanErr, save)
+	case isFailedRead(scanErr) && max(size, sum.End) > 0:
+		return l.cureUnread(l.dir.join(f.logName), unreadFile{f.logName, max(size, sum.End)}, scanErr, save)
+	case !unsaved:
 		return l.cureDamage(l.dir.join(f.logName), err, save)
 	case scanErr != nil || index.Intact < index.End:
 		return l.cureDamage(l.dir.join(f.logName), cmp.Or(scanErr, logfile.ErrDamaged), save)
@@ -315,6 +323,9 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 		l.logger.Warn("cannot check a log file", "error", err)
 		return
 	}
+	if isNoDescriptor(why) && err == nil && l.hasExtent(f, index.Extent) {
+		return // The read failed for a want of this process's.
+	}
 	if err := l.checkDevice(err); err != nil {
 		l.fail(err)
 		return
@@ -326,15 +337,24 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 func (l *recordLog) takeScan(f *file, index *logfile.Index, size int64, why error) {
 	l.rememberEnds(f)
 	f.generation++
-	damaged := f.logName
-	l.catalog.inspect(f, func(c *contents) {
-		if c.Extent == index.Extent && index.Intact == index.End {
-			damaged, f.ends = f.sidecarName, nil // Or a read failed, but only once.
-		}
-	})
+	var had logfile.Extent
+	l.catalog.inspect(f, func(c *contents) { had = c.Extent })
+	path, save := l.dir.join(f.logName), func() error { return l.saveSidecar(f, index, size) }
 	l.attempt(func() error {
-		return l.cureDamage(l.dir.join(damaged), why, func() error { return l.saveSidecar(f, index, size) })
+		switch {
+		case had == index.Extent && index.Intact == index.End:
+			f.ends = nil
+			return l.cureDamage(l.dir.join(f.sidecarName), why, save) // Or a read failed, but only once.
+		case had == index.Extent, why == errReadable && l.sound.lostRecords():
+			return l.cureHarmless(path, why, save)
+		}
+		return l.cureUnread(path, unreadFile{f.logName, max(had.Intact, index.Intact+1)}, why, save)
 	})
+}
+
+func (l *recordLog) hasExtent(f *file, extent logfile.Extent) (has bool) {
+	l.catalog.inspect(f, func(c *contents) { has = c.Extent == extent })
+	return has
 }
 
 // rememberEnds keeps what a scan is about to lose, unless the catalog lacks some of the file already.

@@ -24,7 +24,7 @@ type noteKind uint64
 
 const (
 	freeSlot noteKind = iota
-	// placeSlot has a hash of where the directory is. It is written last, and so marks a whole note.
+	// placeSlot has a hash of where the directory is. A note has two while a start moves it.
 	placeSlot
 	// bootSlot has a boot in a, and in its value how many were noted before.
 	bootSlot
@@ -37,6 +37,10 @@ const (
 	checkpointSlot
 	// packSlot has the id that the next pack will get.
 	packSlot
+	// raftFileSlot has hashes of the folder and the name of one of Pebble's files, and how much of it is synced.
+	raftFileSlot
+	// nextPlaceSlot is a placeSlot for the moment in which a start moves the lock file's times.
+	nextPlaceSlot
 )
 
 type noteKey struct {
@@ -44,16 +48,21 @@ type noteKey struct {
 	a, b uint64
 }
 
+func (k noteKey) isProof() bool { return k.kind == bootSlot || k.kind == termSlot }
+
 type noteValues map[noteKey]uint64
 
 // A note may be used by any goroutine. The zero note is void: it is empty, and ignores changes.
 type note struct {
 	mu     sync.Mutex
 	file   *os.File
+	path   string
 	values noteValues
 	slots  map[noteKey]int64
 	free   []int64
 	logger *slog.Logger
+	// disproved is set once the note says only how far files are synced.
+	disproved bool
 }
 
 func appendSlot(b []byte, key noteKey, value uint64) []byte {
@@ -74,18 +83,32 @@ func readNote(r io.Reader) (noteValues, error) {
 	return values, err
 }
 
-// begin fills an empty file, which the note then owns.
-func (n *note) begin(file *os.File, values noteValues, place noteKey, logger *slog.Logger) {
+// prepare has a void note keep its changes until it begins.
+func (n *note) prepare() { n.values = noteValues{} }
+
+// begin adds some values, and fills an empty file, which the note then owns, and which takes the place of any at path.
+func (n *note) begin(file *os.File, path string, values noteValues, logger *slog.Logger) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.file, n.values, n.slots, n.logger = file, values, map[noteKey]int64{}, logger
+	n.file, n.path, n.slots, n.logger = file, file.Name(), map[noteKey]int64{}, logger
+	if n.values == nil { // It has been voided meanwhile.
+		n.voidLocked()
+		return
+	}
+	maps.Copy(n.values, values)
 	var b []byte
-	for key, value := range values {
+	for key, value := range n.values {
 		n.slots[key], b = int64(len(b)), appendSlot(b, key, value)
 	}
-	if n.write(b, 0); n.file != nil {
-		n.setLocked(place, 0)
+	if n.write(b, 0); n.file != nil && n.check(os.Rename(n.path, path)) {
+		n.path = path
 	}
+}
+
+func (n *note) isAt(path string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.file != nil && n.path == path
 }
 
 func (n *note) get(key noteKey) (value uint64, ok bool) {
@@ -98,8 +121,12 @@ func (n *note) get(key noteKey) (value uint64, ok bool) {
 func (n *note) set(key noteKey, value uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.file != nil {
+	switch {
+	case n.disproved && key.isProof():
+	case n.file != nil:
 		n.setLocked(key, value)
+	case n.values != nil:
+		n.values[key] = value
 	}
 }
 
@@ -118,9 +145,13 @@ func (n *note) setLocked(key noteKey, value uint64) {
 func (n *note) delete(key noteKey) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.deleteLocked(key)
+}
+
+func (n *note) deleteLocked(key noteKey) {
+	delete(n.values, key)
 	if pos, ok := n.slots[key]; ok {
 		delete(n.slots, key)
-		delete(n.values, key)
 		n.free = append(n.free, pos)
 		n.write(make([]byte, slotBytes), pos)
 	}
@@ -135,12 +166,41 @@ func (n *note) inOrder(kind noteKind) []noteKey {
 	return keys
 }
 
-// write voids the note if it fails, since one that lags behind the disk would match an old copy.
 func (n *note) write(b []byte, pos int64) {
-	if _, err := n.file.WriteAt(b, pos); err != nil {
+	_, err := n.file.WriteAt(b, pos)
+	n.check(err)
+}
+
+// check voids the note after an error, since one that lags behind the disk would match an old copy.
+func (n *note) check(err error) (ok bool) {
+	if err != nil {
 		n.logger.Warn(noNoteWarning, "error", err)
 		n.voidLocked()
 	}
+	return err == nil
+}
+
+// disprove leaves the next Open no proof, but still tells it how far the files are synced.
+func (n *note) disprove() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.disproved = true
+	for key := range n.values {
+		if key.isProof() {
+			n.deleteLocked(key)
+		}
+	}
+}
+
+// close voids the note, unless it is disproved.
+func (n *note) close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.disproved && n.file != nil {
+		n.file.Close()
+		n.file, n.slots = nil, nil
+	}
+	n.voidLocked()
 }
 
 // void leaves the next Open no proof, whenever this process dies.
@@ -151,13 +211,13 @@ func (n *note) void() {
 }
 
 func (n *note) voidLocked() {
-	if n.file == nil {
+	if n.values = nil; n.file == nil {
 		return
 	}
 	// Either is enough, and neither needs room.
-	if emptied, removed := n.file.Truncate(0), os.Remove(n.file.Name()); emptied != nil && ignoreMissing(removed) != nil {
+	if emptied, removed := n.file.Truncate(0), os.Remove(n.path); emptied != nil && ignoreMissing(removed) != nil {
 		panic(fmt.Sprintf("storage: cannot void the note, so nothing more may be acknowledged: %v", errors.Join(emptied, removed)))
 	}
 	n.file.Close()
-	n.file, n.values, n.slots, n.free = nil, nil, nil, nil
+	n.file, n.slots, n.free = nil, nil, nil
 }

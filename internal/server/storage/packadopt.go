@@ -47,11 +47,15 @@ func openPacks(e *env, h *handles) (*packs, error) {
 		}
 		p.unsaved = true
 	}
+	buried := p.forgetBuried(others)
 	if err := p.loseMissingFolders(folders); err != nil {
 		return nil, err
 	}
-	if err := p.adoptNewest(folders); err != nil {
+	if err := p.adoptNewest(folders, buried); err != nil {
 		return nil, err
+	}
+	for id := range buried {
+		p.nextID = max(p.nextID, id+1)
 	}
 	p.recheckFlagged(others)
 	return p, p.removeStrayTables()
@@ -68,6 +72,17 @@ func (p *packs) reportUnreadable(path string, why error) error {
 		return err
 	}
 	return p.reportDamage(path, why)
+}
+
+// reportUnreadablePack can take its finding back if the pack keeps its name.
+func (p *packs) reportUnreadablePack(dir directory, f packFile, why error) error {
+	if dir.path != p.dir.path || f.id < p.nextID {
+		return p.reportUnreadable(p.dir.join(f.name()), why)
+	}
+	if err := p.checkDevice(why); err != nil {
+		return err
+	}
+	return p.cureUnread(p.dir.join(f.name()), unreadFile{name: f.base()}, why, func() error { return nil })
 }
 
 // loseMissingFolders finds at once a directory of packs that was removed or emptied. The check after a start finds single files.
@@ -102,7 +117,7 @@ func packsIn(folder directory) (files []packFile, err error) {
 }
 
 // adoptNewest lists the packs that were published after the manifest was saved, under their own ids.
-func (p *packs) adoptNewest(folders []string) error {
+func (p *packs) adoptNewest(folders []string, buried map[packID]bool) error {
 	for _, name := range folders {
 		if number, _ := strconv.ParseUint(name, 10, 64); packID(number) < p.nextID/packsPerFolder {
 			continue
@@ -117,6 +132,9 @@ func (p *packs) adoptNewest(folders []string) error {
 			p.nextID, p.unsaved, err = packID(number+1)*packsPerFolder, true, p.reportUnreadable(folder.path, err)
 		}
 		for _, f := range files {
+			for buried[p.nextID] {
+				p.nextID++
+			}
 			if err == nil && f.id >= p.nextID {
 				err = p.adoptInPlace(f)
 			}
@@ -155,7 +173,7 @@ func (p *packs) describe(dir directory, f packFile) (packInfo, []record.Stretch,
 		}
 	}
 	if err = cmp.Or(err, logfile.ErrDamaged); isDamage(err) {
-		err = p.reportUnreadable(p.dir.join(f.name()), err)
+		err = p.reportUnreadablePack(dir, f, err)
 	}
 	return packInfo{packFile: f, size: uint32(size), damaged: true}, nil, err
 }

@@ -64,7 +64,7 @@ func (p *packs) recheck(f packFile, why error) (checked bool) {
 		return true // The damage was only in memory, or is known already.
 	}
 	return p.attempt(func() error {
-		return p.cureDamage(p.dir.join(f.name()), cmp.Or(err, why), func() error {
+		return p.cureUnread(p.dir.join(f.name()), unreadFile{name: f.base()}, cmp.Or(err, why), func() error {
 			// The loss is saved before Held shows it, or a power cut could make the disk claim the records again.
 			if !p.tolerate(p.saveManifestWith(packLoss{info.id, left})) {
 				p.tolerate(p.flag(info.id))
@@ -111,7 +111,7 @@ func (p *packs) reread() {
 			continue
 		}
 		salvaged, err := info.salvage(p.dir.onDevice())
-		if salvaged != nil && countOf(salvaged.Stretches) > countOf(commonTo(p.stretchesOf(info), salvaged)) {
+		if salvaged != nil && (countOf(salvaged.Stretches) > countOf(commonTo(p.stretchesOf(info), salvaged)) || err == nil && p.sound.unread.has(info.base())) {
 			p.widen(info, salvaged, err != nil)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -131,14 +131,22 @@ func (p *packs) widen(old packInfo, salvaged *pack.Pack, damaged bool) {
 	}
 	info := infoOf(salvaged.Contents, int(stat.Size()), old.written)
 	info.damaged, info.checkedAt = damaged, time.Since(p.opened)
-	p.tolerate(p.cureDamage(p.dir.join(old.name()), errReadable, func() error {
+	if damaged && p.sound.unread.has(old.base()) && !p.tolerate(p.reportDamage(p.dir.join(old.name()), errReadable)) {
+		return // The finding must outlast the pack's name.
+	}
+	published := false
+	p.tolerate(p.cureHarmless(p.dir.join(old.name()), errReadable, func() error {
 		if err := p.publish(p.dir.join(old.name()), info, salvaged.Stretches, nil); err != nil {
 			return err
 		}
 		p.change(old.shard, func(s *shardPacks) { s.remove(old) })
 		p.handles.forget(old.name())
+		published = true
 		return p.saveManifest()
 	}))
+	if published {
+		p.tolerate(p.takeBack(func(u unreadFile) bool { return u.name == old.base() }))
+	}
 }
 
 // stampOf returns a hash of a pack's change time, which no program can set. It is never 0.

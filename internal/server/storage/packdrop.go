@@ -130,18 +130,19 @@ func (p *packs) runKeeper() {
 	}
 }
 
-// saveIfChanged returns the files that may then be deleted. Without room for a manifest they go
-// all the same, to make some. A crash before the next is then taken for damage, though nothing is lost.
+// saveIfChanged returns the files that may then be deleted. Without room for a manifest, packs leave tombstones (packgone.go).
 func (p *packs) saveIfChanged() (doomed []string) {
 	p.work.Lock()
 	defer p.work.Unlock()
 	p.mu.Lock()
 	unsaved := p.unsaved
 	p.mu.Unlock()
+	doomed = slices.Sorted(maps.Keys(p.doomed)) // Files are doomed under the work lock, and only the caller deletes them.
 	if unsaved && p.failure() == nil && !p.tolerate(p.saveManifest()) {
 		p.keeperWake.notify()
+		return p.bury(doomed)
 	}
-	return slices.Sorted(maps.Keys(p.doomed)) // Files are doomed under the work lock, and only the caller deletes them.
+	return doomed
 }
 
 // deleteFiles frees blocks at the pace of shrinkAndClose, unless room matters more.

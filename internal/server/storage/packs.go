@@ -30,6 +30,7 @@ import (
 //	reconcile.go    and with those that another pack has whole
 //	streams.go      lists and measures the streams in them and in the log
 //	packdrop.go     deletes them
+//	packgone.go     and does so on a disk with no room
 //	packcheck.go    finds damage, and keeps what it has spared
 //	manifest.go     lists them all in one file, so that a start opens none
 //	packadopt.go    takes up those that the manifest lacks
@@ -123,7 +124,7 @@ type packs struct {
 	work        sync.Mutex
 	nextID      packID
 	hasManifest bool
-	// flags names the files that stand for losses which the manifest may lack (packflags.go).
+	// flags names the files that stand for losses and deletions which the manifest may lack (packflags.go, packgone.go).
 	flags []string
 
 	// mu is shared with the node's turns, so it is never held across I/O.

@@ -29,7 +29,7 @@ type guardedDB struct {
 
 func newGuardedDB(e *env, name string, readOnly bool) *guardedDB {
 	g := &guardedDB{env: e, name: name, readOnly: readOnly, dead: make(chan struct{})}
-	g.fs = &pebbleFS{FS: e.patientFS, dead: g.dead, abandon: g.abandon}
+	g.fs = &pebbleFS{FS: e.patientFS, note: &e.note, dead: g.dead, abandon: g.abandon}
 	return g
 }
 

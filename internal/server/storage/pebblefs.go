@@ -16,6 +16,7 @@ import (
 // anything: if so, they may be sound.
 type pebbleFS struct {
 	vfs.FS
+	note *note
 	// dead is closed when the database is abandoned.
 	dead chan struct{}
 	// abandon does that, and doesn't return.
@@ -72,7 +73,7 @@ func (p *pebbleFS) awaitChanges() {
 // Create syncs the directory before it makes a marker. Pebble syncs the names of a new manifest and of
 // the marker that points to it together, so a power cut could keep the marker alone.
 func (p *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.openToWrite(func() (vfs.File, error) {
+	return p.openToGrow(name, func() (vfs.File, error) {
 		if strings.HasPrefix(p.PathBase(name), "marker.") {
 			if err := (directory{p.FS, p.PathDir(name)}).sync(); err != nil {
 				return nil, err
@@ -87,7 +88,17 @@ func (p *pebbleFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, op
 }
 
 func (p *pebbleFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.openToWrite(func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, category) })
+	return p.openToGrow(name, func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, category) })
+}
+
+func (p *pebbleFS) openToGrow(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	return p.openToWrite(func() (vfs.File, error) {
+		f, err := open()
+		if err != nil {
+			return nil, err
+		}
+		return newGrowingFile(f, name, p.note), nil
+	})
 }
 
 func (p *pebbleFS) openToWrite(open func() (vfs.File, error)) (vfs.File, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,11 +22,11 @@ import (
 //     the sync and before anyone is told, and is lowered or deleted before the disk loses anything.
 //     So the directory always has at least what the note lists, and an old copy, whole or in part, has less;
 //   - the directory's place: this run of the kernel, this mount of the file system, and the lock file's
-//     inode and change time. Each Open moves that time, and no program can set it. So no copy is believed,
+//     inode and change time. Each Open ends by moving that time, and no program can set it. So no copy is believed,
 //     however recent, and nor is a directory that another process has opened since, with or without this note.
 //
-// Open takes over the noted boots and term only if both match, and it finds no damage. A failed write,
-// damage, a new identity and Close void the note.
+// Open takes over the noted boots and term only if both match, and it finds no damage. Damage, a new identity
+// and Close void the note. A failed write leaves only how far the files are synced (unsynced.go).
 
 const (
 	notePrefix = "tideline-note-"
@@ -58,52 +59,112 @@ func DefaultNoteDir() string {
 	return "/dev/shm"
 }
 
-// placeOf returns where a data directory is, and when it was last opened.
-func placeOf(dir string) (noteKey, error) {
-	var info unix.Stat_t
-	if err := unix.Stat(filepath.Join(dir, lockName), &info); err != nil {
-		return noteKey{}, err
-	}
-	mount, err := mountOf(&info)
-	if err != nil {
-		return noteKey{}, err
-	}
-	sum := sha256.Sum256(fmt.Append(nil, mount, info.Dev, info.Ino, info.Ctim))
-	return noteKey{placeSlot, le.Uint64(sum[:]), le.Uint64(sum[8:])}, nil
+// A place is where a data directory is, and when it was last opened.
+type place struct {
+	mount string
+	lock  unix.Stat_t
 }
 
-// openNote ends Open. before is the directory's place before this process locked it. Without a
-// note the node only waits longer after a crash, so nothing here is an error.
-func (s *Store) openNote(noteDir string, before noteKey) {
-	// Locking has done this too, but only as a side effect.
-	touched := s.hasFileTimes && os.Chtimes(filepath.Join(s.lockedDir, lockName), time.Time{}, time.Now()) == nil
-	if noteDir == "" || !touched {
-		return
+func placeOf(dir string) (p place, err error) {
+	if err = unix.Stat(filepath.Join(dir, lockName), &p.lock); err == nil {
+		p.mount, err = mountOf(&p.lock)
 	}
-	path := filepath.Join(noteDir, fmt.Sprintf("%s%016x", notePrefix, s.Identity().Node))
-	values, earlier := s.syncedValues(), takeNote(path)
-	if s.Damage() != 0 {
-		return
+	return p, err
+}
+
+func (p place) keyOf(kind noteKind, when any) noteKey {
+	sum := sha256.Sum256(fmt.Append(nil, p.mount, p.lock.Dev, p.lock.Ino, when))
+	return noteKey{kind, le.Uint64(sum[:]), le.Uint64(sum[8:])}
+}
+
+func (p place) key() noteKey { return p.keyOf(placeSlot, p.lock.Ctim) }
+
+// nextKey is for a lock file that has been given a modification time. Unlike its change time, that is known beforehand.
+func (p place) nextKey(modified int64) noteKey { return p.keyOf(nextPlaceSlot, modified) }
+
+func (s *Store) notePath() string {
+	return filepath.Join(s.noteDir, fmt.Sprintf("%s%016x", notePrefix, s.Identity().Node))
+}
+
+// readLastNote returns the note of the last process that opened the directory, or nil.
+func (s *Store) readLastNote() noteValues {
+	here, err := placeOf(s.lockedDir)
+	if err != nil || s.noteDir == "" || !s.hasFileTimes {
+		return nil
 	}
-	if _, samePlace := earlier[before]; samePlace && values.cover(earlier) {
-		s.logger.Info("the last process crashed, and this machine's note proves that the disk has all that it synced")
-		for key, value := range earlier {
-			if key.kind == bootSlot || key.kind == termSlot {
-				values[key] = value
-			}
+	last := readIdleNote(s.notePath())
+	_, samePlace := last[here.key()]
+	if _, moved := last[here.nextKey(here.lock.Mtim.Nano())]; !samePlace && !moved {
+		return nil
+	}
+	return last
+}
+
+// openNote ends Open. The last note holds until the new one does, so the process may die at any
+// moment. Without a note the node only waits longer after a crash, so nothing here is an error.
+func (s *Store) openNote() {
+	last, now := s.lastNote, time.Now()
+	s.lastNote = nil
+	before, err := placeOf(s.lockedDir)
+	var file *os.File
+	if s.noteDir != "" && s.hasFileTimes && s.Damage() == 0 {
+		if err == nil {
+			file, err = createNote(s.notePath() + tempSuffix)
+		}
+		if err != nil {
+			s.logger.Warn(noNoteWarning, "error", err)
 		}
 	}
-	place, err := placeOf(s.lockedDir)
-	var file *os.File
-	if err == nil {
-		file, err = createNote(path)
+	if file != nil {
+		values := s.syncedValues()
+		values.takeProofFrom(last, s.logger)
+		values[before.key()], values[before.nextKey(now.UnixNano())] = 0, 0
+		s.note.begin(file, s.notePath(), values, s.logger)
+		removeStaleNotes(s.noteDir)
 	}
-	if err != nil {
-		s.logger.Warn(noNoteWarning, "error", err)
+	if !s.note.isAt(s.notePath()) {
+		if s.note.void(); s.noteDir != "" {
+			_ = os.Remove(s.notePath()) // If it stays, it is about to lose the directory's place.
+		}
+	}
+	if !s.hasFileTimes {
 		return
 	}
-	s.note.begin(file, values, place, s.logger)
-	removeStaleNotes(noteDir)
+	moveErr := moveTimes(filepath.Join(s.lockedDir, lockName), now)
+	after, err := placeOf(s.lockedDir)
+	if err != nil || moveErr != nil {
+		s.note.void()
+		return
+	}
+	if s.note.set(after.key(), 0); after.key() != before.key() {
+		s.note.delete(before.key())
+	}
+	s.note.delete(before.nextKey(now.UnixNano()))
+}
+
+// moveTimes gives a file a modification time. Only its owner may choose that, but anyone who may write it can move it.
+func moveTimes(path string, to time.Time) error {
+	err := os.Chtimes(path, time.Time{}, to)
+	if err != nil {
+		_ = unix.Utimes(path, nil)
+	}
+	return err
+}
+
+// takeProofFrom adds the boots and the term of the last note, if the directory has all that it lists.
+func (found noteValues) takeProofFrom(last noteValues, logger *slog.Logger) {
+	if last == nil || !found.cover(last) {
+		return
+	}
+	proved := false
+	for key, value := range last {
+		if key.isProof() {
+			found[key], proved = value, true
+		}
+	}
+	if proved {
+		logger.Info("the last process crashed, and this machine's note proves that the disk has all that it synced")
+	}
 }
 
 // syncedValues returns what a note should say of the directory as Open has found it.
@@ -130,11 +191,10 @@ func (found noteValues) cover(earlier noteValues) bool {
 	return found[syncedRaftKey] == earlier[syncedRaftKey] || saving && found[syncedRaftKey] == pending
 }
 
-// takeNote reads and removes a note. It returns nil for one that another user could have written,
+// readIdleNote returns nil for one that another user could have written,
 // or whose process still runs, on a copy of the directory.
-func takeNote(path string) noteValues {
+func readIdleNote(path string) noteValues {
 	f, err := openIdleNote(path)
-	_ = os.Remove(path) // If it stays, it no longer has the directory's place.
 	if err != nil {
 		return nil
 	}
@@ -168,6 +228,7 @@ func createNote(path string) (*os.File, error) {
 	if err := checkInMemory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
+	_ = os.Remove(path) // A start that was killed may have left one.
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -28,6 +29,22 @@ func mountOf(file *unix.Stat_t) (string, error) {
 		}
 	}
 	return "", errors.New("the data directory is not on ext4 or XFS, or /sys is hidden")
+}
+
+// lockInPlace takes the same lock as vfs.Lock, but leaves the file's times alone, and with them any note's proof.
+func lockInPlace(d directory) (io.Closer, error) {
+	if !d.isReal() {
+		return d.fs.Lock(d.join(lockName))
+	}
+	f, err := os.OpenFile(d.join(lockName), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
 }
 
 // checkInMemory fails for a directory that could itself be restored from a snapshot of a disk.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -239,4 +240,43 @@ func TestOnlyNotesThatAreOldAndIdleAreRemoved(t *testing.T) {
 	if m.must(err); len(left) != 3 || slices.Contains(left, filepath.Join(m.noteDir, notePrefix+"old")) {
 		t.Fatalf("left: %v", left)
 	}
+}
+
+// A start that fails at some step leaves what one that is killed there does.
+func TestAProofOutlivesAStartThatNeverEnds(t *testing.T) {
+	var stepsLeft atomic.Int64
+	m := newMachine(t, onRealDisk, withNote, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && stepsLeft.Add(-1) == 0 {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	m.noteBootAndTerm()
+	m.writeEverything(0)
+	if _, err := m.open(); !errors.Is(err, ErrInUse) {
+		t.Fatalf("a second start gave %v", err)
+	}
+	m.kill()
+	for steps := int64(1); ; steps++ {
+		stepsLeft.Store(steps)
+		if _, err := m.open(); err == nil {
+			break
+		}
+	}
+	stepsLeft.Store(0)
+	m.wantProof(true)
+}
+
+func TestAProofOutlivesACrashJustAsTheLockFileIsTouched(t *testing.T) {
+	m := newMachine(t, onRealDisk, withNote)
+	m.noteBootAndTerm()
+	here, err := placeOf(m.dir)
+	m.must(err)
+	now := time.Now()
+	m.store.note.set(here.nextKey(now.UnixNano()), 0)
+	m.store.note.delete(here.key())
+	m.must(moveTimes(filepath.Join(m.dir, lockName), now))
+	m.kill()
+	m.start()
+	m.wantProof(true)
 }

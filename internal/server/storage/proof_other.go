@@ -4,6 +4,7 @@ package storage
 
 import (
 	"errors"
+	"io"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,5 +12,7 @@ import (
 var errNotLinux = errors.New("it needs Linux")
 
 func mountOf(*unix.Stat_t) (string, error) { return "", errNotLinux }
+
+func lockInPlace(d directory) (io.Closer, error) { return d.fs.Lock(d.join(lockName)) }
 
 func checkInMemory(string) error { return errNotLinux }

@@ -69,6 +69,10 @@ func (r *raftLog) open(readOnly bool) (damage, err error) {
 	if err := r.dir.testRead(); err != nil && !isNoRoom(err) {
 		return nil, err
 	}
+	folder, _ := r.location()
+	for _, name := range r.fileNames() {
+		r.cutOffAsNoted(r.dir.sub(folder), name, raftFileKey(r.dir.sub(folder).join(name)))
+	}
 	return r.tryOpen(readOnly)
 }
 

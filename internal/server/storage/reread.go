@@ -71,16 +71,25 @@ func (l *recordLog) reread(f *file) {
 	l.catalog.inspect(f, func(c *contents) { intact, awaitsRepair = c.Intact, l.awaitsRepair(c) })
 	f.work.Unlock()
 	// A file of this boot in which nothing was found may still be growing.
-	if !awaitsRepair || generation == 0 && !f.created.IsZero() || l.isClosing() {
+	if !awaitsRepair && !l.sound.unread.has(f.logName) || generation == 0 && !f.created.IsZero() || l.isClosing() {
 		return
 	}
-	index, size, _ := l.scan(f)
+	index, size, err := l.scan(f)
 	defer (&pacer{env: l.env, rate: rereadBytesPerSecond}).pace(int(size))
 	f.work.Lock()
 	defer f.work.Unlock()
-	if index.Intact > intact && !f.deleted && f.generation == generation {
+	if f.deleted || f.generation != generation {
+		return
+	}
+	if index.Intact > intact {
 		l.takeScan(f, index, size, errReadable)
 	}
+	// Of a file that was never indexed, no more can be asked than a start after a crash does.
+	l.attempt(func() error {
+		return l.takeBack(func(u unreadFile) bool {
+			return u.name == f.logName && index.Intact >= u.intact && (u.intact > 0 || err == nil && index.Intact == index.End)
+		})
+	})
 }
 
 func (c *checkpoints) reread() {

@@ -10,12 +10,14 @@
 //	scrubbed                when each log file was last checked (scrubtimes.go)
 //	refilled                which shards have been searched for the stubs of a lost history (refill.go)
 //	sound                   absent while the disk has damage that is not mended
+//	unread-*                stands for a file that has lost records, unless it reads whole again (unread.go)
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
 //	log/N-SALT.free.tmp     a spare: a log file that waits to be used again (recycle.go)
 //	log/marker, log-has-marker
 //	                        show that log/ has not been emptied (marker.go)
 //	packs/N/ID-SHARD-T.pack older records of one shard, sorted by stream (packs.go)
+//	packs/gone-ID           a pack that was deleted without room for a manifest (packgone.go)
 //	packs/tables/           for each shard, which packs may have each stream (packindex.go)
 //	manifest                the list of packs and tables (manifest.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
@@ -49,8 +51,9 @@
 //
 // A write or sync that fails stops the Store for good. The kernel may have
 // dropped the dirty pages, so a second sync that succeeded would prove nothing.
-// For the same reason, the next Open believes only the device (device.go). A lack of
-// room or of descriptors is no such failure: the call waits (room.go, descriptors.go).
+// For the same reason, the next Open believes only the device (device.go), and what was
+// not synced is cut off (unsynced.go). A lack of room or of descriptors is no such failure:
+// the call waits (room.go, descriptors.go).
 package storage
 
 import (
@@ -162,14 +165,14 @@ var defaultTuning = tuning{
 // are for the node's turns, it has Stats, which any goroutine may call.
 type Store struct {
 	*env
-	lock           io.Closer
-	lockedDir      string
-	identity       *identity
-	records        *recordLog
-	checkpoints    *checkpoints
-	raft           *raftLog
-	raftAtOpen     [][]byte
-	refilledAtOpen []byte
+	lock               io.Closer
+	lockedDir, noteDir string
+	identity           *identity
+	records            *recordLog
+	checkpoints        *checkpoints
+	raft               *raftLog
+	raftAtOpen         [][]byte
+	refilledAtOpen     []byte
 
 	appender                                     *appender
 	readers, checkpointers, metadata, backfiller *pool
@@ -196,7 +199,7 @@ func open(o Options, t tuning) (*Store, error) {
 	}
 	t.packAfter = cmp.Or(o.PackAfter, t.packAfter)
 	t.spareFor = cmp.Or(o.PackAfter, t.spareFor)
-	s := &Store{lockedDir: o.Dir, janitorWake: newSignal(), env: &env{
+	s := &Store{lockedDir: o.Dir, noteDir: o.NoteDir, janitorWake: newSignal(), env: &env{
 		dir:      directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
 		logger:   cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		stalls:   o.Stalls,
@@ -212,7 +215,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.patientFS = ballastFS{FS: waiting, space: s.space, patient: true}
 	s.dir.fs = ballastFS{FS: waiting, space: s.space}
 
-	place, _ := placeOf(o.Dir) // If this fails, no note has that place.
+	s.note.prepare()
 	var err error
 	if s.lock, err = s.dir.claim(); err != nil {
 		return nil, err
@@ -223,7 +226,7 @@ func open(o Options, t tuning) (*Store, error) {
 		s.lock.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", o.Dir, err)
 	}
-	s.openNote(o.NoteDir, place)
+	s.openNote()
 	s.measure()
 	scrubber := s.newScrubber()
 	s.running.Store(true)
@@ -265,6 +268,7 @@ func (s *Store) load() (err error) {
 	if s.identity, err = openIdentity(s.env); err != nil {
 		return err
 	}
+	s.lastNote = s.readLastNote()
 	if s.Identity().Cluster != 0 {
 		if err := s.checkLogDirectory(); err != nil {
 			return err
@@ -306,7 +310,7 @@ func (s *Store) Close() (err error) {
 		s.listers.stop()
 		s.measurers.stop()
 		s.background.Wait()
-		s.note.void()
+		s.note.close()
 		s.records.close()
 		err = errors.Join(ignoreGaveUp(s.raft.db.close()), s.lock.Close())
 	})

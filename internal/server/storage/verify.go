@@ -86,10 +86,12 @@ func verifyPacks(root directory, visit func(record.ShardID, record.Entry), check
 	if ignoreMissing(err) != nil {
 		return err
 	}
+	names := slices.Clone(folders)
 	folders = slices.DeleteFunc(folders, func(name string) bool { return !isFolder(name) })
 	if err := p.loadManifest(); len(folders) > 0 || !errors.Is(err, fs.ErrNotExist) {
 		check(root, manifestName, err)
 	}
+	p.forgetBuried(names)
 	infos := slices.Collect(p.all)
 	for _, name := range folders {
 		files, err := packsIn(p.dir.sub(name))
