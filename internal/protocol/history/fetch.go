@@ -291,9 +291,9 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 	q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.all.PageRecords), min(max(q.MaxBytes, 1), PageBytes)
 	s.searchHere(q, m.Beyond, func(page record.Page, passed int) {
 		page = s.endAbovePacks(m, page)
-		fetched := peer.Fetched{Page: page, Passed: passed, Held: s.all.Disk.Held(s.ID, q.Epoch)}
-		if n := len(page.Entries); n > 0 && q.WholeWrites {
-			fetched.Age = s.all.Disk.Age(s.ID, q.Epoch, page.Entries[n-1].Offset)
+		page, age := s.endAtOneAge(q, page)
+		fetched := peer.Fetched{Page: page, Passed: passed, Held: s.all.Disk.Held(s.ID, q.Epoch), Age: age}
+		if len(page.Entries) > 0 && q.WholeWrites {
 			p, packed := s.all.Disk.PackWith(s.ID, q.Epoch, page.Next)
 			fetched.InPack = packed && p.Stretches[0].Range.From < page.Next
 		}

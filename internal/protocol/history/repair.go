@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -198,4 +199,32 @@ func (h *History) finishPage(r *shardRepair, end record.Offset) {
 	}
 	h.repair.pages--
 	h.replan(r)
+}
+
+// endAtOneAge ends a page for repair before the first write that is much older than its newest, since the page gets
+// one date. A quiet shard's may span all of the history. It also returns how old the records before the page are, at least.
+func (s *Shard) endAtOneAge(q record.Query, page record.Page) (_ record.Page, age time.Duration) {
+	n := len(page.Entries)
+	if n == 0 || !q.WholeWrites {
+		return page, 0
+	}
+	ageOf := func(i int) time.Duration { return s.all.Disk.Age(s.ID, q.Epoch, page.Entries[i].Offset) }
+	newest, oldest := ageOf(0), ageOf(n-1)
+	isMuchOlder := func(age time.Duration) bool { return age > newest+newest/8+timing.AgeGrain }
+	if !q.Backward || !isMuchOlder(oldest) {
+		return page, oldest
+	}
+	i := max(sort.Search(n, func(i int) bool { return isMuchOlder(ageOf(i)) }), 1)
+	for i < n && page.Entries[i].Record.More() {
+		i++
+	}
+	if i == n {
+		return page, oldest
+	}
+	age, page.Next = ageOf(i), page.Entries[i].Offset+1
+	for _, e := range page.Entries[i:] {
+		page.Bytes -= len(e.Record)
+	}
+	page.Entries = page.Entries[:i]
+	return page, age
 }

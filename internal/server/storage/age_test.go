@@ -105,13 +105,13 @@ func TestSmallRepairsShareAFileUnlessAnotherLiesBetweenThem(t *testing.T) {
 			t.Fatalf("there are %d files, want %d", files, want)
 		}
 	}
-	for i, age := range []time.Duration{24 * time.Hour, time.Hour, 55 * time.Minute} {
+	for i, age := range []time.Duration{time.Hour, 58 * time.Minute, 55 * time.Minute} {
 		m.backfill(kilobyteAt(1, i), age)
 	}
 	expectFiles(1)
 	m.appendSynced(kilobyteAt(2, 10))
 	m.store.AdvanceClock(m.store.Clock() + time.Minute)
-	m.backfill(kilobyteAt(1, 3), 50*time.Minute)
+	m.backfill(kilobyteAt(1, 3), 55*time.Minute)
 	expectFiles(2)
 	for i := range 5 {
 		m.backfill(kilobyteAt(3, 11+i), 0)

@@ -248,6 +248,15 @@ func (c *catalog) numberAfter(number uint64) (uint64, bool) {
 	return c.files[i].number, true
 }
 
+// endOf returns the number of the next file, even if that has been deleted since. No record of f is newer.
+func (c *catalog) endOf(f *file) (uint64, bool) {
+	next, ok := c.numberAfter(f.number)
+	if deleted := f.nextNumber.Load(); deleted != 0 && (!ok || deleted < next) {
+		return deleted, true
+	}
+	return next, ok
+}
+
 // newest returns the highest number of any file, or 0.
 func (c *catalog) newest() uint64 {
 	c.mu.Lock()
@@ -263,6 +272,9 @@ func (c *catalog) removeFile(f *file) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.contents, f.contents.id)
+	if i := c.filesThrough(max(f.number, 1) - 1); i > 0 {
+		c.files[i-1].nextNumber.CompareAndSwap(0, f.number)
+	}
 	c.files = slices.DeleteFunc(c.files, func(other *file) bool { return other == f })
 }
 

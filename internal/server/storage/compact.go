@@ -145,38 +145,65 @@ func (in *contents) waste(kept keptShards, floors []disk.Floor) float64 {
 	return float64(in.damaged) + in.room(released+trimmed)
 }
 
-// rewrite replaces some neighbouring closed files by one of the first's age, with only the records that
-// the floors need. A crash may leave both, but never neither. If it can't read a file, it returns that.
+// isSplittable reports whether a file is well over the usual size, and not just by one large batch.
+func (l *recordLog) isSplittable(f *file) (splittable bool) {
+	l.catalog.inspect(f, func(c *contents) { splittable = c.Intact > 2*l.fileBytes && !f.isPiece })
+	return splittable
+}
+
+// A piece is a file that a rewrite makes.
+type piece struct {
+	id    fileID
+	data  []byte
+	index logfile.Index
+}
+
+// rewrite replaces some neighbouring closed files by one of the first's age, with only the records that the floors need. A large
+// file becomes several, of which the later ones are dated by its end.
+// A crash may leave both, but never neither. If it can't read a file, it returns that.
 func (l *recordLog) rewrite(floors []disk.Floor, files ...*file) (unread *file, generation int, err error) {
 	var largest int64 // About the most that is left, since gather takes many only if little is.
 	var awaitsRepair bool
 	for _, f := range files {
 		f.work.Lock()
 		defer f.work.Unlock()
+		if f.deleted {
+			return nil, 0, nil
+		}
 		l.catalog.inspect(f, func(c *contents) { largest, awaitsRepair = max(largest, c.Intact), awaitsRepair || l.awaitsRepair(c) })
 	}
 	if awaitsRepair {
 		return nil, 0, nil // The damage was found after the file was chosen.
 	}
-	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(2*largest)+maxLastRoom {
+	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(largest+min(largest, 2*l.fileBytes))+maxLastRoom {
 		return nil, 0, nil
 	}
-	fresh := newFile(fileID{files[0].number, rand.Uint64()})
-	fresh.backfilled = files[0].backfilled
-	data, index := make([]byte, 0, largest), new(logfile.Index)
+	var pieces []*piece
+	splits := largest > 2*l.fileBytes
 	for _, f := range files {
 		err := l.readIntact(f, func(b logfile.Batch) {
 			if runs := neededRuns(b, floors); len(runs) > 0 {
-				batch := logfile.Encode(nil, fresh.salt, index.End, runs)
-				index.Add(batch, nil)
-				data = append(data, batch.Bytes...)
+				if len(pieces) == 0 || splits && pieces[len(pieces)-1].index.End >= l.fileBytes {
+					pieces = append(pieces, &piece{id: fileID{files[0].number, rand.Uint64()}, data: make([]byte, 0, min(largest, 2*l.fileBytes))})
+				}
+				p := pieces[len(pieces)-1]
+				batch := logfile.Encode(nil, p.id.salt, p.index.End, runs)
+				p.index.Add(batch, nil)
+				p.data = append(p.data, batch.Bytes...)
 			}
 		})
 		if err != nil {
 			return f, f.generation, err
 		}
 	}
-	l.attempt(func() error { return l.swap(files, fresh, data, index) })
+	end, ok := l.catalog.endOf(files[len(files)-1])
+	if !ok {
+		end = l.clock.now()
+	}
+	for i := 1; i < len(pieces); i++ {
+		pieces[i].id.number = max(end-min(end, uint64(len(pieces)-i)), files[0].number)
+	}
+	l.attempt(func() error { return l.swap(files, pieces) })
 	return nil, 0, nil
 }
 
@@ -197,19 +224,26 @@ func (l *recordLog) readIntact(f *file, visit func(logfile.Batch)) error {
 	return nil
 }
 
-// swap syncs fresh before it deletes the old files. Without room for that, it leaves them as they are.
-func (l *recordLog) swap(old []*file, fresh *file, data []byte, index *logfile.Index) error {
-	if len(data) > 0 {
-		if err := l.dir.replace(fresh.logName, data); isNoRoom(err) {
+// swap syncs the pieces before it deletes the old files. Without room for that, it leaves those as they are.
+func (l *recordLog) swap(old []*file, pieces []*piece) error {
+	for i, p := range pieces {
+		if err := l.dir.replace(p.id.stem()+logSuffix, p.data); isNoRoom(err) {
+			for _, made := range pieces[:i] {
+				_ = l.dir.remove(made.id.stem() + logSuffix) // One that stays has true records.
+			}
 			return nil
 		} else if err != nil {
 			return err
 		}
-		l.note.set(fileKey(fresh.fileID), uint64(index.End))
+	}
+	for _, p := range pieces {
+		fresh := newFile(p.id)
+		fresh.backfilled, fresh.isPiece = old[0].backfilled, true
+		l.note.set(fileKey(p.id), uint64(p.index.End))
 		fresh.work.Lock()
-		defer fresh.work.Unlock()
 		l.catalog.addFile(fresh)
-		if err := l.saveSidecar(fresh, index, index.End); err != nil {
+		err := l.saveSidecar(fresh, &p.index, p.index.End)
+		if fresh.work.Unlock(); err != nil {
 			return err
 		}
 	}

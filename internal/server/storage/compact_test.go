@@ -97,7 +97,7 @@ func TestAQuietShardsRecordsAreGatheredIntoFewFiles(t *testing.T) {
 			t.Fatalf("the excess is %v", excess)
 		}
 	})
-	m.eventually("the log fits", func() bool { size, _ := m.store.records.measure(0); return size <= compactLimit })
+	m.eventually("the log fits", func() bool { size, _, _ := m.store.records.measure(0); return size <= compactLimit })
 	m.restart()
 	if files := len(m.files(logDir, logSuffix)); files > 4*16 {
 		t.Errorf("the log has %d files", files)

@@ -132,7 +132,7 @@ func (h *history) drop() {
 // trim moves the horizons as far as the Store asks, and checks what is left.
 func (h *history) trim() {
 	before := h.horizons
-	size, excess := h.store.records.measure(historyLimit)
+	size, excess, _ := h.store.records.measure(historyLimit)
 	if files := len(h.store.records.catalog.list()); !h.dead && (size > historyLimit*5/4 || files > 100) {
 		h.t.Fatalf("the log has %d%% of its limit, in %d files", 100*size/historyLimit, files)
 	}
@@ -284,7 +284,7 @@ func TestAQuietShardDoesNotKeepTheLogOverItsLimit(t *testing.T) {
 			m.appendSynced(quiet)
 		}
 		h.horizons[0] = h.horizons[0].Raise(1, record.Offset(max(offset-50, 0)))
-		size, excess := m.store.records.measure(limit)
+		size, excess, _ := m.store.records.measure(limit)
 		if size > limit*5/4 {
 			t.Fatalf("the log has %d%% of its limit, and the excess is %v", 100*size/limit, excess)
 		}
@@ -316,7 +316,7 @@ func TestTheLimitLeavesMostOfItselfThoughAnotherNodeTrims(t *testing.T) {
 		h.drop()
 		m.store.records.compactAt = time.Time{}
 		m.store.records.compact(limit, h.horizons[:])
-		_, excess := m.store.records.measure(limit)
+		_, excess, _ := m.store.records.measure(limit)
 		for shard, floor := range excess {
 			h.horizons[shard] = h.horizons[shard].Raise(floor.Epoch, floor.Offset)
 		}

@@ -57,7 +57,7 @@ func (s *Store) walk() (busy bool) {
 	if floors := s.records.floors.Load(); floors != nil {
 		s.records.packs.drop(*floors)
 		more := s.records.drop(*floors)
-		if busy = more || s.records.compact(s.maxBytes, *floors); busy {
+		if busy = more || s.records.compact(s.maxBytes, *floors) || s.split(s.records.tooLarge, *floors); busy {
 			// One file a tick would not keep up with the appends.
 			time.AfterFunc(time.Until(s.records.compactAt), s.janitorWake.notify)
 		}
@@ -71,7 +71,8 @@ func (s *Store) walk() (busy bool) {
 // measure brings Usage up to date.
 func (s *Store) measure() {
 	keeps := s.records.keptShards().calls
-	logBytes, excess := s.records.measure(s.maxBytes)
+	logBytes, excess, tooLarge := s.records.measure(s.maxBytes)
+	s.records.tooLarge = tooLarge
 	_, checkpointBytes := s.checkpoints.list()
 	nearLimit := s.maxBytes > 0 && logBytes > s.maxBytes-s.maxBytes/8
 	beyondLimit := s.maxBytes > 0 && logBytes-logBytes/9 > s.maxBytes

@@ -49,12 +49,16 @@ type file struct {
 	created time.Time
 	// backfilled is set if this boot began the file for repair.
 	backfilled bool
+	// isPiece is set if a rewrite of this boot made it, and so has split it as far as it can be.
+	isPiece bool
 	// recycledBytes is the size of the spare in which this boot began the file, or 0 (recycle.go).
 	recycledBytes int64
 	// believed is set if load took the sidecar at its word, and saw no reason to doubt it.
 	believed bool
 	// checkedAt is when the file was begun, or when the last whole read of it from the device began.
 	checkedAt atomic.Pointer[time.Time]
+	// nextNumber is that of the next file, if that has been deleted.
+	nextNumber atomic.Uint64
 	// contents belongs to the catalog's lock.
 	contents *contents
 
@@ -116,6 +120,10 @@ type recordLog struct {
 	kept   atomic.Pointer[keptShards]
 	// compactAt belongs to the janitor, and is when it may next compact a file.
 	compactAt time.Time
+	// tooLarge belongs to the janitor too, and has what the last measure could not give up.
+	// unsplit has the packs that it has failed to split, and pieces those that it has made.
+	tooLarge        []unit
+	unsplit, pieces map[packID]bool
 	// deletePackedAt is when the janitor may delete the next file that has been packed.
 	deletePackedAt time.Time
 
@@ -138,7 +146,7 @@ func openLog(e *env) (*recordLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &recordLog{env: e, dir: dir}
+	l := &recordLog{env: e, dir: dir, unsplit: make(map[packID]bool), pieces: make(map[packID]bool)}
 	l.catalog.init()
 	l.doubted.wake = newSignal()
 	l.handles = handles{mapAfter: l.mapAfter, open: make(map[string]*handle)}

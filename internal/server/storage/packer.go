@@ -236,7 +236,7 @@ func (c *cutter) pass(files []*file, floors []disk.Floor, frees bool) (whole boo
 			}
 		}
 	}
-	written, ok := l.catalog.numberAfter(files[0].number)
+	written, ok := l.catalog.endOf(files[0])
 	if !ok {
 		written = l.clock.now()
 	}
@@ -244,9 +244,9 @@ func (c *cutter) pass(files []*file, floors []disk.Floor, frees bool) (whole boo
 		written = files[0].number // Repair goes backwards, so a file of its own begins with its newest records.
 	}
 	defer c.janitorWake.notify()
-	c.written = written
 	whole = true
 	for _, shard := range slices.Sorted(maps.Keys(spans)) {
+		c.written = min(written, l.packs.dateAfter(shard, spans[shard]))
 		whole = (frees || !c.space.isFull()) && c.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
 		if c.keepPace(pass); frees && c.space.usage().Tight {
 			c.pace.share = mostPackShare
@@ -442,6 +442,17 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 		}
 	})
 	return info, ok
+}
+
+// dateAfter returns the date of the pack that follows some stretches, if there is one. Their records are no newer.
+func (p *packs) dateAfter(shard record.ShardID, stretches []record.Stretch) (written uint64) {
+	written, stretches = math.MaxUint64, unionOf(slices.Clone(stretches))
+	p.inspect(shard, func(s *shardPacks) {
+		if i := s.stretches.from(endOf(stretches[len(stretches)-1])); i < s.stretches.entries.len() {
+			written = s.info(s.stretches.entries.at(i).pack()).written
+		}
+	})
+	return written
 }
 
 // store makes the cut's pack. The log's copy is about to go, so it decodes every record again from what the device has, and compares it.

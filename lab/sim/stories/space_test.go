@@ -247,3 +247,24 @@ func TestANodeWithManyEpochsOfManyShardsCopiesWhatItMissed(t *testing.T) {
 	}
 	s.Await("repair", s.Exposed)
 }
+
+// The quiet shard's records fit one page, which would give its old ones the date of its last.
+func TestAPageForRepairHasRecordsOfOneAge(t *testing.T) {
+	s := begin(t, sim.Config{Retention: time.Hour})
+	s.save("old")
+	s.Run(20 * time.Second)
+	s.save("new")
+	pages := s.overhear(func(m sim.Message) bool { return len(m.Fetched) > 0 })
+	s.Nodes[0].Wipe()
+	s.Nodes[0].Start()
+	s.Settle()
+	var events []int
+	for _, m := range *pages {
+		for _, f := range m.Fetched {
+			if f.Query.WholeWrites && len(f.Page.Entries) > 0 {
+				events = append(events, len(f.Page.Entries))
+			}
+		}
+	}
+	s.expect(len(events) >= 2 && slices.Max(events) == 1, "the pages have %v events", events)
+}
