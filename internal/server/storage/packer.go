@@ -236,13 +236,7 @@ func (c *cutter) pass(files []*file, floors []disk.Floor, frees bool) (whole boo
 			}
 		}
 	}
-	written, ok := l.catalog.endOf(files[0])
-	if !ok {
-		written = l.clock.now()
-	}
-	if files[0].backfilled {
-		written = files[0].number // Repair goes backwards, so a file of its own begins with its newest records.
-	}
+	written := l.writtenBy(files[0])
 	defer c.janitorWake.notify()
 	whole = true
 	for _, shard := range slices.Sorted(maps.Keys(spans)) {
