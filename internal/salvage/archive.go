@@ -26,6 +26,7 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 	for id, folder := range l.folders {
 		left := folder.Remains(r.known.Eras)
 		left.Snapshot = cmp.Or(left.Snapshot, firstSnapshot())
+		left.Snapshot.Shard = left.Snapshot.Shard.WithForgottenSkips(endOfObjects(left))
 		archived[id], r.known.Shards[id] = archivedShard{left, a, history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}, r.known}, left.Snapshot.Shard
 	}
 	newest := slices.MaxFunc(archived, func(a, b archivedShard) int { return cmp.Compare(a.Snapshot.MapVersion, b.Snapshot.MapVersion) }).Snapshot

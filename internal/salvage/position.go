@@ -27,12 +27,18 @@ func firstSnapshot() *archive.Snapshot {
 	return &archive.Snapshot{Snapshot: history.Snapshot{Shard: new(shardmap.Shard)}}
 }
 
+// endOfObjects goes by the indexes too, which show if the newest packs are missing.
+func endOfObjects(left archive.Remains) (end record.Offset) {
+	for _, o := range slices.Concat(left.Packs, left.Indexes) {
+		end = max(end, o.Range.To)
+	}
+	return end
+}
+
 // remains takes an offset up to which the shard is known to have been archived.
 func (s archivedShard) remains(end record.Offset) (shardRemains, error) {
 	info := s.Snapshot.Shard
-	for _, o := range slices.Concat(s.Packs, s.Indexes) { // The indexes show if the newest packs are missing.
-		end = max(end, o.Range.To)
-	}
+	end = max(end, endOfObjects(s.Remains))
 	position := info.PastVoid(max(end, info.Horizon))
 	start, err := s.startFor(position)
 	if err != nil {

@@ -34,6 +34,7 @@ func (h *History) MoveHorizons(now time.Duration) {
 	for _, s := range h.shards {
 		s.reviewStubs(usage)
 		floors[s.ID] = s.floor()
+		s.recallSkipsAfterArchive()
 		report := s.replica.Report()
 		s.followRemovals(&report, usage, now)
 		if current {

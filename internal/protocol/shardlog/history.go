@@ -33,7 +33,20 @@ func (s replica) Report() shardmap.Progress {
 				report.Indexed = min(report.Indexed, f.saved)
 			}
 		}
-		report.Indexed = min(report.Indexed, report.Saved)
+		report.Indexed = s.log.Map.Forgettable(s.Info(), min(report.Indexed, report.Saved), s.savedBy)
 	}
 	return report
+}
+
+// savedBy returns how far the writer knows a member's checkpoint to have come. Only replicas tell it.
+func (s *Shard) savedBy(node shardmap.NodeID) record.Offset {
+	if node == s.log.ID() {
+		return s.saved()
+	}
+	for _, f := range s.writer.followers {
+		if f.Node == node {
+			return f.saved
+		}
+	}
+	return 0
 }

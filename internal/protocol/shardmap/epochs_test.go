@@ -109,3 +109,16 @@ func TestABlockIsDecodedWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAbsentHomeKeepsOnlySoManyEpochsInTheMap(t *testing.T) {
+	s := &Shard{Homes: []NodeID{1}}
+	m := &Map{Members: []Member{{ID: 1}}}
+	const epochs = 2 * mostKeptBlocks * blockSegments
+	for i := range epochs {
+		s.Add(Segment{Epoch: record.Epoch(i), Start: record.Offset(i)}, 0)
+		s.ForgetBelow(m.Forgettable(s, record.Offset(i), func(NodeID) record.Offset { return 0 }))
+		if isRoomy := i < mostKeptBlocks*blockSegments; isRoomy && s.Start() > 0 || len(s.Past) > mostKeptBlocks {
+			t.Fatalf("after %d epochs, the map has %d blocks from offset %d", i, len(s.Past), s.Start())
+		}
+	}
+}

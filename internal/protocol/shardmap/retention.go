@@ -35,8 +35,7 @@ type Progress struct {
 	Saved  record.Offset  `cbor:"3,keyasint,omitempty"`
 	// Excess is where the records end that don't fit a node's limit on retained bytes.
 	Excess record.Offset `cbor:"4,keyasint,omitempty"`
-	// Indexed is an offset that the checkpoints of all replicas that are taking records have
-	// reached, and at most Saved. So any one of their disks can be read without the others.
+	// Indexed is at most Saved, and the map may forget the epochs below it: see forget.go.
 	Indexed record.Offset `cbor:"5,keyasint,omitempty"`
 	// Remember is how long stubs are to be kept, and Forget is where those end that no member has.
 	Remember time.Duration `cbor:"40,keyasint,omitempty"`

@@ -53,7 +53,7 @@ func (s Segment) On(node NodeID) (Replica, bool) {
 // A Shard is the map's entry for one shard.
 type Shard struct {
 	// Epochs is never empty, and ends with the open segment. It forgets the old
-	// ones once every replica has them in a checkpoint: see epochs.go.
+	// ones once every home has them in a checkpoint: see epochs.go and forget.go.
 	Epochs
 	// Homes keep the shard's history. The first is its writer when all is well.
 	Homes []NodeID `cbor:"2,keyasint"`

@@ -60,7 +60,7 @@ func TestManyOldEpochsAreRepairedAndHideWhatLiesPastTheirEnds(t *testing.T) {
 func TestANodeThatReturnsAfterItsEpochIsForgottenHidesWhatLiesPastTheEnd(t *testing.T) {
 	s := begin(t, sim.Config{})
 	events := append(s.strandAndCrash(), s.closeEpochs(8)...)
-	s.untilEpochsForgotten()
+	s.forgetEpochsEarly()
 	s.end(events...)
 }
 
@@ -131,7 +131,7 @@ func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
 	s.until(func() bool { return absent.Disk.IntactCheckpoint(0) == 1 })
 	absent.Crash()
 	events = append(events, s.closeEpochs(8)...)
-	s.untilEpochsForgotten()
+	s.forgetEpochsEarly()
 	kept := slices.Concat(events[:1], events[s.forgottenRecords():])
 	s.WaiveLost()
 	s.loseLastForgottenRecord()
@@ -165,6 +165,9 @@ func TestAMapThatStillHasTheEpochsSavesTheirRecordsWhenCheckpointsAreLost(t *tes
 				absent.Crash()
 			}
 			events = append(events, s.closeEpochs(8)...)
+			if keepsOld {
+				s.forgetEpochsEarly()
+			}
 			s.untilEpochsForgotten()
 			start, forgotten := s.Map().Shards[0].Start(), s.forgottenRecords()
 			s.WaiveLost()

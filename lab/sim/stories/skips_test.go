@@ -187,7 +187,7 @@ func TestAGroupsLagCountsNoSkipsThatTheMapHasForgotten(t *testing.T) {
 func TestAnArchiveIsFinishedAndRestoredAcrossSkips(t *testing.T) {
 	s := begin(t, sim.Config{ArchiveAfter: 10 * time.Minute, Retention: 24 * time.Hour})
 	events := s.closeEpochs(8)
-	s.untilEpochsForgotten()
+	s.forgetEpochsEarly()
 	s.closeEpoch()
 	s.closeEpoch()
 	s.finishArchive()
