@@ -1,13 +1,15 @@
-# A recovery calls a trim unsure that a copied checkpoint has obeyed
+# A recovery called a trim unsure that a copied checkpoint had obeyed
 
-**Open.** Rank 140: If a `recover` follows soon after a node came back and copied a shard's state, a trim or deletion that was committed can be called unsure and still have removed its events. `confirm-recovery` doesn't list it. The events just before it may be unsure too, so read them with `--include-unsure`, and restore a backup of them with `--unsure keep`.
+**Found by** reading, and then shown in the simulator. A review of the design found the fix.
 
-**Found by** reading, and then shown in the simulator. No random seed of the present code has hit it.
+**How it showed.** After `recover`, a committed trim was called unsure, and so void, though it had removed its events. A stream that was trimmed up to a summary showed neither the older events nor the summary.
 
-**Cause.** A rebuild asks only the open epoch's replicas how far it was committed. A home that is no replica copies a peer's checkpoint when a purge has passed its own, and that copy may reach further than the map and the surviving replica know. The shard then goes on from the copy, in which the trim has taken effect.
+**Cause.** Two sets of nodes decided one fact. A rebuild asked only the open epoch's replicas how far that was committed. But the state goes on from any member's checkpoint, and a home that is no replica may have copied a newer one.
 
-**Harm.** A checkpoint has only committed records, so the trim was right to obey. In the story no event that the trim left is lost, and a reader is told of the loss. But the manual says that an unsure trim removes nothing. And a stream that was trimmed up to a summary shows neither the older events nor the summary, unless the reader asks for unsure ones.
+**Fix.** A rebuild that will end on a guess seals every member, and takes for sure what any checkpoint has applied (`shardlog/survivors.go`). It waits for a member that is out of reach, and status names that one. No message is new.
 
-**What could be done.** The recovery could ask every survivor how far its checkpoint reaches, and not only the replicas. That changes how an epoch is ended, so it belongs in the model first. It was not tried.
+**Cost.** One more round trip in a rebuild. The wait adds no downtime, since the next writer would wait for the same member before it passed the loss.
 
-**Tests.** `TestATrimThatACopiedCheckpointHasObeyedIsEitherSureOrVoid` is expected to fail. `TestARecoveryBesideACopiedCheckpointKeepsWhatTheTrimLeft` passes.
+**Not covered.** No model has a rebuild, so only stories and seeds check the rule. A disk that was given up, and is added again between that close and the fork, is not heard.
+
+**Test.** `TestATrimThatACopiedCheckpointHasObeyedIsEitherSureOrVoid`, with the home in reach and cut off.

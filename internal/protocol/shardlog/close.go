@@ -44,7 +44,7 @@ func (s *Shard) countReplicas(replicas []shardmap.Replica) {
 	}
 }
 
-// knownCommit returns how far the map, or a replica that has answered the seal, knows the log to be
+// knownCommit returns how far the map, or a member that has answered the seal, knows the log to be
 // committed. That two replicas hold a record doesn't show it: one may have copied it for a close that lost.
 func (s *Shard) knownCommit() record.Offset {
 	commit := s.Info().Committed()
@@ -53,13 +53,18 @@ func (s *Shard) knownCommit() record.Offset {
 			commit = max(commit, reply.Commit)
 		}
 	}
+	for _, reply := range s.survivors {
+		if reply.Sure {
+			commit = max(commit, min(reply.Commit, s.recovery.tail.To))
+		}
+	}
 	return commit
 }
 
-// checkpointed returns the most that any replica's checkpoint has of forgotten epochs.
+// checkpointed returns the most that any member's checkpoint has of forgotten epochs.
 func (s *Shard) checkpointed() (most []record.Stretch) {
 	var end record.Offset
-	for _, reply := range s.recovery.answers {
+	for _, reply := range slices.Concat(s.recovery.answers, s.survivors) {
 		if n := len(reply.Checkpointed); n > 0 && reply.Checkpointed[n-1].Range.To > end {
 			most, end = reply.Checkpointed, reply.Checkpointed[n-1].Range.To
 		}

@@ -175,7 +175,7 @@ func (s *Shard) mayEnd(evidence Evidence) bool {
 // decide fixes the end that this recovery will propose, if the replies allow it.
 func (s *Shard) decide(now time.Duration) bool {
 	tail, evidence := s.chooseEnd()
-	if !s.mayEnd(evidence) {
+	if !s.mayEnd(evidence) || len(s.awaitedSurvivors()) > 0 {
 		return false
 	}
 	r := s.recovery

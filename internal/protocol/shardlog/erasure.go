@@ -35,8 +35,7 @@ func (s *Shard) mayDeleteCheckpoint() bool {
 	return !s.isReplica && !s.History.IsHome() && !s.copyingCheckpoint && !s.state.saving
 }
 
-// deleteOlderCheckpoint takes a peer's as proof that this node's is not the last. It saves no copy, since
-// a recovery asks only an epoch's replicas how far that was committed, and would call unsure what the copy has obeyed.
+// deleteOlderCheckpoint takes a peer's as proof that this node's is not the last. It saves no copy, which the next purge would outdate too.
 func (s *Shard) deleteOlderCheckpoint(next record.Offset, _ []byte) {
 	if s.mayDeleteCheckpoint() && next > s.log.Disk.Checkpointed(s.ID) {
 		s.state.saving = true

@@ -29,6 +29,7 @@ func (s *Shard) sendSeals() {
 			s.shareTail(e, replica.Node)
 		}
 	}
+	s.sealSurvivors()
 }
 
 // seal makes this node take, acknowledge and confirm nothing more in an epoch.
@@ -170,7 +171,11 @@ func (l *Log) HoldsItsOpenEpochs() bool {
 func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	r := s.recovery
 	replica, named := s.segment.On(from.Node)
-	if !named || r == nil || m.At != s.at() {
+	if r == nil || m.At != s.at() {
+		return
+	}
+	if !named {
+		s.onSurvivorSealed(from, m)
 		return
 	}
 	wasPutOff := s.sealsItselfLater(s.log.Self())

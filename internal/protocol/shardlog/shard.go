@@ -54,7 +54,9 @@ type Shard struct {
 	writer *writer
 
 	recovery *recovery
-	handover handover
+	// survivors has the answers to the open epoch's seal of members that are not its replicas. See survivors.go.
+	survivors []Reply
+	handover  handover
 	// agreement is a follower's part in a takeover, and granted is the latest grant that it has been sent.
 	agreement agreement
 	granted   peer.Grant
@@ -128,6 +130,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.require(next.Epoch > s.segment.Epoch, "epochs only rise")
 	s.seal(s.segment.Epoch)
 	s.endChange(next)
+	s.survivors = nil
 	// A claim from a closed epoch must not release anyone who is waiting.
 	s.freshness.claim = claim{}
 	s.keepClosedRecords()

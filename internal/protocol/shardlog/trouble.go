@@ -80,15 +80,18 @@ func (s *Shard) stalled() bool {
 		return false
 	}
 	_, evidence := s.chooseEnd()
-	return !s.mayEnd(evidence)
+	return !s.mayEnd(evidence) || len(s.awaitedSurvivors()) > 0
 }
 
-// awaited returns the addresses of the replicas that haven't answered the seal.
+// awaited returns the addresses of the replicas and survivors that haven't answered the seal.
 func (s *Shard) awaited() (addrs []string) {
 	for _, r := range s.segment.Replicas {
 		if s.log.Map.Has(r.Node) && replyOf(s.recovery.answers, r.Node) == nil {
 			addrs = append(addrs, s.log.Map.Addr(r.Node))
 		}
+	}
+	for _, node := range s.awaitedSurvivors() {
+		addrs = append(addrs, s.log.Map.Addr(node))
 	}
 	return addrs
 }
@@ -142,7 +145,7 @@ func (s *Shard) vouchingHelps() bool {
 		replies[i].Trusted = !replies[i].Damaged
 	}
 	_, evidence := ChooseEnd(s.segment, s.Info().Committed(), replies, s.log.Map.Has)
-	return evidence.Sufficient()
+	return evidence.Sufficient() && len(s.awaitedSurvivors()) == 0
 }
 
 // VouchableWait returns the absent nodes that shards wait for, if an operator could
