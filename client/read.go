@@ -25,12 +25,13 @@ type ReadOptions struct {
 	// needs that, to go by the trims of its own moment (journal/backup-at-one-moment.md).
 	ListRemoved bool
 	// Before, unless it is 0, ends a page of ReadShard before this offset, which the shard must have reached.
-	// With it, several stretches of one shard can be read at once.
+	// With it, several stretches of one shard can be read at once, each from a page's or an event's cursor.
+	// Page.Next may lie beyond it, if no offset between them has a record.
 	Before uint64
 	// Limit is the most events in the page. By default the node decides.
 	Limit int
 	// MaxStaleness lets any replica answer that is at most this far behind. By
-	// default the read is linearizable.
+	// default the read is linearizable, and so is the first page after Since.
 	//
 	// It lets a read be answered without the shard's writer. It is off because the answer may lack
 	// acknowledged writes: set it when an old answer is better than a wait (journal/plain-switches.md).
@@ -115,6 +116,8 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 	if resumed || !o.Since.After(Oldest) {
 		return c.readAfter(ctx, deadline, shard, filter, o, resumed)
 	}
+	// A replica that is behind the search may lack a trim, and the event that follows those which the search has passed.
+	o.MaxStaleness = 0
 	// A trim may overtake the place that is found. The caller has no place yet, so it has missed nothing.
 	for {
 		tried := o.After

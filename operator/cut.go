@@ -29,7 +29,7 @@ type ShardCut struct {
 	OffsetLead uint64
 	// UnsureValues has the offset before the revision of each value that stays unsure after ConfirmRecovery.
 	UnsureValues []*api.Loss
-	// Void has the offsets that were skipped or given up. Nodes of 0.4.0 name none.
+	// Void has the offsets that were skipped or given up, or one empty range if none were. It is nil if the node doesn't say, as one of 0.4.0.
 	Void []*api.Loss
 }
 

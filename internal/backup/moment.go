@@ -25,8 +25,9 @@ type moment struct {
 	state []*api.BackupPart
 	// unsure names those of its values that are marked so.
 	unsure []string
-	// void has the offsets without records.
-	void record.Ranges
+	// void has the offsets without records, if knowsVoid.
+	void      record.Ranges
+	knowsVoid bool
 }
 
 // recordsFrom returns about how many records the moment has from an offset on.
@@ -112,7 +113,7 @@ func (t *taking) momentOf(ctx context.Context, shard uint32, cut operator.ShardC
 	})
 	t.groups.Add(m.state)
 	m.unsure = machines.ValuesPutAt(fromWire(cut.UnsureValues), m.state)
-	m.void = fromWire(cut.Void)
+	m.void, m.knowsVoid = fromWire(cut.Void), len(cut.Void) > 0
 	return m, err
 }
 

@@ -13,6 +13,9 @@ import (
 
 // Many stretches are read at once, and their pages go into the file in order.
 //
+// That takes the offsets without records, since no read may begin inside a leap. If a shard's
+// writer doesn't name them, each of its pages is read from where the last has ended.
+//
 // A page that lacks nothing of the backup's moment is the same whenever it is read. One that lacks events counts on
 // the later pages to name their streams, and those may have been read before the removal. So they are then read again.
 //
@@ -57,7 +60,9 @@ func (t *taking) copyRounds(ctx context.Context, rounds uint64) error {
 		return nil
 	}
 	for st := range t.stretches(rounds) {
-		go t.readStretch(ctx, st)
+		if st.shard.moment.knowsVoid {
+			go t.readStretch(ctx, st)
+		}
 		ahead = append(ahead, st)
 		if err := copyUntil(func() int { return t.window }); err != nil {
 			return err
@@ -79,7 +84,9 @@ func (t *taking) stretches(rounds uint64) iter.Seq[*stretch] {
 					end = m.after(from, m.recordsFrom(from)/left)
 				}
 				for ; from < end; from = max(planned[s.id], s.next) {
-					planned[s.id] = min(m.after(from, s.stretchRecords), end)
+					if planned[s.id] = end; m.knowsVoid {
+						planned[s.id] = min(m.after(from, s.stretchRecords), end)
+					}
 					if !yield(&stretch{shard: s, from: from, to: planned[s.id], removals: s.removals, done: make(chan struct{})}) {
 						return
 					}
@@ -103,15 +110,19 @@ func (t *taking) readPage(ctx context.Context, shard uint32, from, to uint64) (c
 // copyStretch sends the page that was read ahead, if it still holds, and reads whatever that leaves.
 func (t *taking) copyStretch(ctx context.Context, st *stretch) error {
 	s := st.shard
-	<-st.done
-	t.adapt(st)
-	if st.err == nil && st.from == s.next && st.removals == s.removals {
-		if err := t.page(ctx, s, st.page, nil); err != nil {
-			return err
+	before := s.moment.end
+	if s.moment.knowsVoid {
+		before = st.to
+		<-st.done
+		t.adapt(st)
+		if st.err == nil && st.from == s.next && st.removals == s.removals {
+			if err := t.page(ctx, s, st.page, nil); err != nil {
+				return err
+			}
 		}
 	}
 	for s.next < st.to {
-		page, err := t.readPage(ctx, s.id, s.next, st.to)
+		page, err := t.readPage(ctx, s.id, s.next, before)
 		if _, isGap := errors.AsType[*client.GapError](err); isGap { // It may go on beyond the stretch.
 			page, err = t.read(ctx, s.id, client.ReadOptions{After: t.cluster.CursorAt(s.id, s.next), Limit: 1, IncludeUnsure: true, ListRemoved: true})
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync"
@@ -28,6 +29,8 @@ type farNode struct {
 	isFloor   bool
 	// backups has the ids of the cuts so far.
 	backups map[uint64]bool
+	// leap, unless it is 0, is how many offsets lie between the first half of the events and the second. As in 0.4.0, no cut names them.
+	leap uint64
 }
 
 func (n *farNode) Send(r *api.Request) {
@@ -45,7 +48,9 @@ func (n *farNode) Send(r *api.Request) {
 			n.backups[cut.Backup] = true
 		}
 		answerCut(answer)
-		answer.Offset = farEvents
+		if answer.Offset = farEvents + n.leap; n.leap > 0 {
+			answer.Void = nil
+		}
 	case r.Scan != nil:
 		time.AfterFunc(n.delay(r.Scan), func() { n.answers <- n.read(answer, r.Scan) })
 		return
@@ -56,9 +61,20 @@ func (n *farNode) Send(r *api.Request) {
 func (n *farNode) read(answer *api.Response, scan *api.Scan) *api.Response {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	answer.End, answer.Next = farEvents, scan.GetFrom()+1
+	answer.End, answer.Next = farEvents+n.leap, scan.GetFrom()+1
 	if scan.To != nil {
 		answer.Next = min(*scan.To, scan.GetFrom()+history.PageBytes/farEventBytes)
+	}
+	switch from, landing := scan.GetFrom(), farEvents/2+n.leap; {
+	case n.leap == 0 || from >= landing:
+	case from < farEvents/2:
+		answer.Next = min(answer.Next, farEvents/2)
+	case from == farEvents/2:
+		answer.Next = min(landing, cmp.Or(scan.GetTo(), landing))
+		return answer
+	default:
+		answer.Code, answer.Next, answer.LossAccepted = api.Code_LOST, landing, true
+		return answer
 	}
 	answer.Floors = []*api.BackupPart_Floor{{IsPrefix: true}}
 	if n.isFloor {
@@ -188,4 +204,17 @@ func TestHolesAmongReadsAheadLeadToALaterMoment(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABackupInventsNoLossInALeapThatTheWriterDoesNotName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &farNode{leap: 1e14, delay: func(*api.Scan) time.Duration { return time.Millisecond }}
+		offsets, contents := n.backUp(t)
+		for i := farEvents / 2; i < len(offsets); i++ {
+			offsets[i] -= n.leap
+		}
+		if expectFrom(t, offsets, 0); contents.Losses > 0 {
+			t.Errorf("the backup has %d losses", contents.Losses)
+		}
+	})
 }

@@ -43,6 +43,7 @@ func (n *trimmingNode) Send(r *api.Request) {
 // answerCut makes an answer fit each look-up of a cut, of a shard that has no state.
 func answerCut(answer *api.Response) {
 	answer.Revision, answer.Result = 1, codec.Append(nil, []struct{}{})
+	answer.Void = []*api.Loss{{}}
 }
 
 func (n *trimmingNode) Receive() ([]*api.Response, error) {

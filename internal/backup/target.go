@@ -110,6 +110,7 @@ func findInShards(cluster client.Cluster, find func(shard uint32) (string, error
 }
 
 func findEvents(ctx context.Context, c *client.Client, shard uint32) (string, error) {
+	var removedBelow uint64
 	for after, more := client.Cursor(""), true; more; {
 		page, err := c.ReadShard(ctx, shard, client.ReadOptions{After: after})
 		switch {
@@ -117,10 +118,19 @@ func findEvents(ctx context.Context, c *client.Client, shard uint32) (string, er
 			return "", err
 		case slices.ContainsFunc(page.Events, func(e client.Event) bool { return e.Type == client.Appended || e.Type == client.StreamDeleted }):
 			return "events", nil
-		case page.Horizon > 0 || page.ThinnedBelow > 0:
+		}
+		after, more, removedBelow = page.Cursor(), page.More, max(removedBelow, page.Horizon, page.ThinnedBelow)
+	}
+	// Floors also pass offsets that never had records. Only a stream's head shows that it had events.
+	for from := uint64(0); from < removedBelow; {
+		heads, next, err := operator.New(c).ListRemoved(ctx, shard, from, removedBelow)
+		if err != nil {
+			return "", err
+		}
+		if len(heads) > 0 {
 			return "a history, some of which has been removed", nil
 		}
-		after, more = page.Cursor(), page.More
+		from = next
 	}
 	return "", nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/operator"
 )
 
 func TestARestoreRefusesAClusterWithAnyClientsData(t *testing.T) {
@@ -89,5 +90,25 @@ func TestAnInterruptedClaimSaysThatItMayStand(t *testing.T) {
 	}
 	if err := whyUnclaimed(client.ErrInvalid); strings.Contains(err.Error(), "wipe it") {
 		t.Errorf("a refused claim gave %v", err)
+	}
+}
+
+func TestARestoreTellsAnExpiredLeapFromExpiredEvents(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, _ := start(t, 2, "--retention", "1s")
+	_, err := operator.New(c).BeginRestore(ctx, 1, 0, false) // That skips offsets, as a leap does.
+	check(t, err)
+	written, err := c.Append(ctx, "s", []byte("a"))
+	check(t, err)
+	for shard := range uint32(2) {
+		for page := (client.Page{}); len(page.Events) > 0 || page.Horizon == 0; time.Sleep(50 * time.Millisecond) {
+			page, err = c.ReadShard(ctx, shard, client.ReadOptions{})
+			check(t, err)
+		}
+		found, err := findEvents(ctx, c, shard)
+		if check(t, err); (found != "") != (shard == written.Shard) {
+			t.Errorf("the event was in shard %d, and shard %d has %q", written.Shard, shard, found)
+		}
 	}
 }

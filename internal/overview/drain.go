@@ -59,7 +59,7 @@ func DrainRemaining(s client.Status, addr string) string {
 	behind := func(n *api.NodeStatus) bool {
 		return n.Address != addr && n.MapVersion < newest.MapVersion && IsMember(newest, n.Address)
 	}
-	if len(waits) == 0 && slices.ContainsFunc(s.Nodes, behind) {
+	if len(waits) == 0 && (slices.ContainsFunc(s.Nodes, behind) || len(unawareHomes(s)) > 0) {
 		wait("the new map has yet to reach every node")
 	}
 	return strings.Join(waits, "; ")

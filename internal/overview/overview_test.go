@@ -32,6 +32,8 @@ func TestADrainWaitsForEachThingThatCouldCostACopy(t *testing.T) {
 		"2 copies":         func(s *client.Status) { s.Nodes[2].RepairShards = 2 },
 		"yet to reach":     func(s *client.Status) { s.Nodes[2].MapVersion-- },
 		"a doesn't answer": func(s *client.Status) { s.Nodes = s.Nodes[1:] },
+		// A handover changes no version of the map.
+		"every node": func(s *client.Status) { s.Nodes[0].Shards[0].Segments[1].Start++ },
 	} {
 		s := cluster()
 		change(&s)

@@ -118,6 +118,9 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			answer.HalfRestored = s.set.host.Map.IsBeingRestored()
 			answer.UnsureValues = wireRanges(s.Info().UnsureValues())
 			answer.Void = wireRanges(s.History.Void(record.Range{From: c.horizon, To: c.position}))
+			if len(answer.Void) == 0 {
+				answer.Void = []*api.Loss{{}} // A backup takes no answer for that of 0.4.0, which doesn't say.
+			}
 			session.Send(answer)
 		}
 	})

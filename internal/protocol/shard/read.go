@@ -124,6 +124,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		} else if err != nil || m.Backward {
 			horizon = max(s.History.Start(q.Filter), start, history.ResumeAt(err)) // Otherwise it must be the one that the page began at.
 		}
+		if err == nil && !m.Backward && q.Filter.Class == record.All {
+			page.Next = s.pastLeap(page.Next)
+		}
 		floors := s.floorsForCopy(m, page)
 		thinned := s.leaveOutRemoved(m, q, &page)
 		answer := &api.Response{
@@ -158,6 +161,15 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		})
 	}
 	s.readToStart(session, q, answerWith)
+}
+
+// pastLeap moves a page's end out of a leap, in which the scan's To may lie. A cursor there would prove a loss.
+func (s *shard) pastLeap(next record.Offset) record.Offset {
+	m := s.set.host.Map
+	if _, diverges := m.Diverges(s.ID, m.History(), next); diverges {
+		return s.History.PastSkipped(next, record.Range{To: s.Applied()}, false)
+	}
+	return next
 }
 
 // dropData leaves the entries' positions and times, and returns about the size of those.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -155,4 +156,15 @@ func TestASnapshotThatHasForgottenTheSkipsBeforeALeapShowsNoLoss(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.expect(len(s.Map().Shards[0].Past) == 0, "the map has the epochs again")
 	s.expectList(s.expectOpenEnded(1))
+}
+
+func TestAPageThatEndsInsideALeapGivesACursorThatGoesOn(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("before")
+	s.leapAndIdle()
+	s.save("after")
+	whole, leap := &api.Filter{Kind: api.Filter_SHARD}, s.Map().Shards[0].Leaps[0].Offsets
+	first := s.client.Scan(0, &api.Scan{Filter: whole, To: new(uint64(leap.From+leap.To) / 2)}).Must().Response
+	second := s.client.Scan(0, &api.Scan{Filter: whole, From: &first.Next, History: &first.History}).Must().Response
+	s.expectList(payloads(slices.Concat(first.Entries, second.Entries)), "before", "after")
 }

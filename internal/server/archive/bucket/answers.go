@@ -22,6 +22,8 @@ func (c checkedAnswers) RoundTrip(request *http.Request) (*http.Response, error)
 		err = checkNotFound(answer)
 	case wanted != "" && answer.StatusCode < http.StatusMultipleChoices:
 		err = checkRange(answer, wanted)
+	case request.URL.Query().Has("prefix") && answer.StatusCode < http.StatusMultipleChoices:
+		err = checkListing(answer)
 	}
 	if err != nil {
 		answer.Body.Close()
@@ -40,6 +42,29 @@ func checkNotFound(answer *http.Response) error {
 	if err != nil || xml.Unmarshal(body, &refusal) != nil || refusal.Code == "" {
 		return errors.New("the answer is a 404 without an S3 error, so it may be a proxy's")
 	}
+	return nil
+}
+
+// checkListing wants S3's root element. minio-go takes any other that is well formed, such as a gateway's page, for a listing of nothing.
+func checkListing(answer *http.Response) error {
+	const maxPrologBytes = 64 << 10
+	var read bytes.Buffer
+	var root xml.StartElement
+	decoder := xml.NewDecoder(io.TeeReader(io.LimitReader(answer.Body, maxPrologBytes), &read))
+	for root.Name.Local == "" {
+		token, err := decoder.Token()
+		if err != nil {
+			break
+		}
+		root, _ = token.(xml.StartElement)
+	}
+	if root.Name.Local != "ListBucketResult" {
+		return errors.New("the answer is no S3 listing, so it may be a proxy's")
+	}
+	answer.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(&read, answer.Body), answer.Body}
 	return nil
 }
 

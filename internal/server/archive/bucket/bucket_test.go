@@ -61,6 +61,8 @@ func TestAServersFaultIsNotDamage(t *testing.T) {
 			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
 			fmt.Fprint(w, "all of a page, whatever the Range")
 		},
+		"a well-formed page": func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html><body>Sign in</body></html>") },
+		"an error with 200":  refuse(http.StatusOK, "InternalError"),
 		"another range": func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Range", "bytes 10-19/20")
 			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
