@@ -138,6 +138,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.DurationVar(&c.Node.Tuning.ScrubPeriod, "scrub-period", 0, "check all data on the disk for damage this often (default: half the retention, from 6h to 7d)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 20ms for a node that takes appends, and 60ms for an idle one)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
+	// Keeps the way back to the last release open. Off, since the fixes that need new formats wait meanwhile: turn it on to
+	// try a release for longer, and end that with 'tideline upgrade finish' (journal/bugs/unfinished-upgrade-stays-unsafe.md).
+	f.BoolVar(&c.Node.Tuning.HoldUpgrade, "hold-upgrade", false, "keep the way back to the last release until 'tideline upgrade finish' (default: until every member has had this one for 10m)")
 	// Leaves bandwidth to other programs. Unset, since records then have two copies for longer: set it on a link that
 	// is shared or paid for (journal/plain-switches.md).
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node, like 100MiB/s")

@@ -22,6 +22,7 @@ func newUpgradeCommand() *cobra.Command {
 		Long: `Raise the cluster version, which switches on the features that need new formats.
 Run it once every member has been restarted with the new binary. Until then it
 changes nothing, and names the members that don't answer or run an older one.
+The cluster does this by itself 10 minutes later, unless a node has --hold-upgrade.
 
 It can't be undone: afterwards a node with an older binary refuses to start.
 "tideline status" shows the version.`,

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Newest returns the answer with the newest map, from a ready node if it can.
@@ -166,8 +167,9 @@ func Advice(s client.Status) []string {
 	for _, n := range s.Nodes {
 		advice = append(advice, n.Advice...)
 		if version != 0 && n.NewestClusterVersion > version {
-			advice = append(advice, fmt.Sprintf("the cluster is at version %d, and some features wait for version %d:"+
-				" run `tideline upgrade finish` once every node has the new binary", version, n.NewestClusterVersion))
+			advice = append(advice, fmt.Sprintf("the cluster is at version %d, and some features and fixes wait for version %d:"+
+				" run `tideline upgrade finish` once every node has the new binary, or it finishes %.0f minutes later, unless a node has --hold-upgrade",
+				version, n.NewestClusterVersion, timing.UpgradeFinishesAfter.Minutes()))
 		}
 	}
 	// A full namespace is its tenant's trouble. As a problem, it would hold up a rolling restart.

@@ -1,13 +1,45 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
+
+// SweepUpgrade finishes an upgrade that no operator has, once every member has had the newer release for some time. Some
+// fixes need the newer formats, so a cluster must not stay without them by oversight. Each node counts, and the leader proposes.
+func (a *Admin) SweepUpgrade(now time.Duration) {
+	version := a.host.Map.ClusterVersion()
+	if version >= a.newestVersion {
+		return
+	}
+	members := a.detector.View().Members
+	upgrade, allAnswer := shardmap.Upgrade{To: a.newestVersion}, true
+	for i := range members {
+		switch m := &members[i]; {
+		case !m.Reachable || m.Said.NewestVersion == 0 || m.Said.Leaving: // It may be on its way back to the older release.
+			allAnswer = false
+		case m.Said.NewestVersion <= version || m.Said.HoldsUpgrade:
+			a.upgradableSince = 0
+			return
+		}
+		upgrade.To, upgrade.Members = min(upgrade.To, members[i].Said.NewestVersion), append(upgrade.Members, members[i].ID)
+	}
+	if !allAnswer {
+		return
+	}
+	a.upgradableSince = cmp.Or(a.upgradableSince, now)
+	if now-a.upgradableSince >= timing.UpgradeFinishesAfter && a.store.Leader() == a.host.ID() {
+		a.host.Log.Info("finishing the upgrade, since every member has had the new release for some time", "cluster_version", upgrade.To)
+		a.store.Propose(shardmap.Command{Upgrade: &upgrade})
+	}
+}
 
 // finishUpgrade proposes the newest cluster version that the operator or any member knows, once
 // all members have said that they know it. One that doesn't answer could come back with an old binary.

@@ -80,6 +80,8 @@ type Tuning struct {
 	LongestLock time.Duration
 	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.
 	NewestVersion api.ClusterVersion
+	// HoldUpgrade keeps the cluster from raising its version by itself.
+	HoldUpgrade bool
 
 	// See shardlog.Config.
 	RepairBytesPerSecond int

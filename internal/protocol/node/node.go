@@ -362,6 +362,7 @@ func (n *Node) tick(now time.Duration) {
 		n.shards.SweepLimits(now)
 		n.auth.ExpireTokens(now)
 		n.noteLead(now)
+		n.admin.SweepUpgrade(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
 		n.roll.Report(n.relaying.stuckRenewals, n.mayStrandHolders(now))
 		n.log.History.SweepArchive(now)
@@ -374,6 +375,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
 	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
 	h.Low = usage.Low
+	h.HoldsUpgrade = n.config.Tuning.HoldUpgrade
 	h.Margin, h.MarginUsed, h.MarginOfLimit = n.shards.OwnMargin(usage)
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.

@@ -84,6 +84,8 @@ type Health struct {
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
 	// NewestVersion is the newest cluster version that the sender's binary knows.
 	NewestVersion api.ClusterVersion `cbor:"180,keyasint,omitempty"`
+	// HoldsUpgrade means that only an operator may raise the cluster version.
+	HoldsUpgrade bool `cbor:"188,keyasint,omitempty"`
 	// Margin is the last room of a sender that wants it shared among the tenants, or 0. It is
 	// that of its limit on retained bytes, or else of its disk. Low is as in disk.Usage.
 	Margin        uint64 `cbor:"84,keyasint,omitempty"`

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -96,4 +97,37 @@ func TestAnOlderBinaryRefusesToRunInAnUpgradedCluster(t *testing.T) {
 	newcomer.Start()
 	s.save("second")
 	s.end("first", "second")
+}
+
+func TestAnUpgradeThatNobodyFinishesFinishesByItself(t *testing.T) {
+	s := beginAtLastRelease(t, sim.Config{})
+	expectWayBack := func(d time.Duration) {
+		t.Helper()
+		s.Run(d)
+		s.expect(s.Map().ClusterVersion() == api.OldestClusterVersion, "the way back is closed")
+	}
+	last := s.Nodes[2]
+	s.upgrade(s.Nodes...)
+	expectWayBack(timing.UpgradeFinishesAfter / 2)
+	s.Install(api.OldestClusterVersion)
+	last.Restart()
+	expectWayBack(timing.UpgradeFinishesAfter/2 + time.Minute)
+
+	s.upgrade(last) // The time begins again.
+	expectWayBack(timing.UpgradeFinishesAfter - time.Minute)
+	last.Crash() // It could come back with either binary.
+	expectWayBack(2 * time.Minute)
+	last.Start()
+	s.until(func() bool { return s.Map().ClusterVersion() == api.NewestClusterVersion })
+	s.save("new")
+	s.end("new")
+}
+
+func TestAnOperatorCanHoldAnUpgrade(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.OldestClusterVersion, HoldUpgrade: true}})
+	s.upgrade(s.Nodes...)
+	s.Run(timing.UpgradeFinishesAfter + time.Minute)
+	s.expect(s.Map().ClusterVersion() == api.OldestClusterVersion, "the way back is closed")
+	answer := s.finishUpgrade(s.Nodes[0])
+	s.expect(answer.Code == api.Code_OK && answer.Status.ClusterVersion == uint32(api.NewestClusterVersion), "finishing gave %v", answer)
 }
