@@ -42,13 +42,13 @@ func (s *stream) park(e sent, isReplay bool, text string) bool {
 	if !isReplay && len(d.progress().Parked) >= api.MaxParked {
 		return false
 	}
-	backlog, unread, others := s.Backlog, s.unread, d.parked
+	backlog, unread, counted, others := s.Backlog, s.unread, s.counted, d.parked
 	d.parked = append(d.parked, groups.Parked{Key: s.key(e.offset), Error: api.FailureText(text)})
 	if !isReplay {
 		s.pass(e, 1)
 	}
 	if !d.save() {
-		s.Backlog, s.unread, d.parked = backlog, unread, others
+		s.Backlog, s.unread, s.counted, d.parked = backlog, unread, counted, others
 		return false
 	}
 	d.groups.Count(coverage.GroupParked)

@@ -96,7 +96,7 @@ func (d *dispatcher) saveIsDue(now time.Duration) bool {
 	return d.needsRoster() || d.hasNotice() || overtaken || (d.unsaved || isLong) && now-d.savedAt >= timing.ProgressGap
 }
 
-// save proposes all that has changed, and reports whether it could.
+// save proposes all that has changed, and reports whether it could. If not, the next one proposes it all.
 func (d *dispatcher) save() bool {
 	p := d.progress()
 	marks := groups.Marks{Next: d.scanned, Roster: max(p.Roster, d.group.rosterAt), Settled: d.settled, Gaps: d.gaps}
@@ -109,7 +109,7 @@ func (d *dispatcher) save() bool {
 			}
 		} else if _, had := p.Backlogs[name]; had {
 			c.CaughtUp = append(c.CaughtUp, name)
-		} else {
+		} else if s == nil { // Streams that come and go must not pile up while records are refused.
 			delete(d.changed, name)
 		}
 	}
