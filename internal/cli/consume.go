@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/internal/supervisor"
 )
@@ -49,7 +50,8 @@ COMMAND is run for each batch, with the batch as its input, and exit status 0 ac
 it. After any other, its events are given to COMMAND one by one. One that fails alone is
 tried again, after 100 ms and then up to 30 s, and only its own stream waits for it. For
 another pause, COMMAND writes a duration such as 5m to the file $TIDELINE_RETRY_AFTER_FILE
-before it fails. $TIDELINE_ATTEMPT counts the tries of the batch's first event from 1.
+before it fails. In a batch, that fails the first event of each stream, and all of them wait.
+$TIDELINE_ATTEMPT counts the tries of the batch's first event from 1.
 
 For tasks that take long, use --max-batch 1: what waits then moves to idle members. When
 interrupted, the member passes on all that it has not begun, and COMMAND has --drain to finish.
@@ -120,11 +122,18 @@ func (c *consumeCommand) tryTogether(ctx context.Context, batches []*client.Batc
 	for _, b := range batches {
 		events = append(events, b.Events...)
 	}
-	handled := len(events) > 1 && c.try(ctx, batches[0].Context(), events) == nil
+	err := errNoVerdict
+	if len(events) > 1 {
+		err = c.try(ctx, batches[0].Context(), events)
+	}
+	_, asksForPause := errors.AsType[*clientcore.RetryError](err)
 	for _, b := range batches {
-		if handled {
+		switch {
+		case err == nil:
 			b.Ack()
-		} else {
+		case asksForPause: // To look for the event that fails would give each to COMMAND before that is over.
+			c.fail(b, 0, err)
+		default:
 			c.tryEach(ctx, b)
 		}
 	}
@@ -157,7 +166,7 @@ func (c *consumeCommand) tryEach(ctx context.Context, b *client.Batch) {
 			c.setAside(ctx, b, i, fmt.Errorf("%w; trying again", err))
 			return
 		} else if err != nil {
-			c.fail(ctx, b, i, err)
+			c.fail(b, i, err)
 			return
 		}
 	}
@@ -185,8 +194,11 @@ func (c *consumeCommand) setAside(ctx context.Context, b *client.Batch, handled 
 	})
 }
 
-func (c *consumeCommand) fail(ctx context.Context, b *client.Batch, handled int, why error) {
-	if ctx.Err() != nil || b.Context().Err() != nil {
+// errNoVerdict is for events that COMMAND was not given, or that it was not left to finish.
+var errNoVerdict = errors.New("COMMAND has given no verdict")
+
+func (c *consumeCommand) fail(b *client.Batch, handled int, why error) {
+	if errors.Is(why, errNoVerdict) {
 		b.Release(handled)
 		return
 	}
@@ -194,11 +206,11 @@ func (c *consumeCommand) fail(ctx context.Context, b *client.Batch, handled int,
 	b.Fail(handled, why)
 }
 
-// try returns COMMAND's verdict on events. errUnread blames no event, nor does any error once ctx or held has ended.
+// try returns COMMAND's verdict on events. Neither errUnread nor errNoVerdict blames an event.
 // COMMAND is killed when held ends, since another member may then be given its events.
 func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) error {
-	if err := errors.Join(ctx.Err(), held.Err()); err != nil {
-		return err
+	if ctx.Err() != nil || held.Err() != nil {
+		return errNoVerdict
 	}
 	var lines bytes.Buffer
 	out := &output{json: c.out.json, stdout: &lines, stderr: c.out.stderr}
@@ -218,27 +230,29 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	}
 	for {
 		outcome, err := c.command.run(ctx, held, lines.Bytes())
-		err = c.withRetryAfter(err)
+		asked, readErr := os.ReadFile(c.retryFile)
+		if readErr == nil {
+			_ = os.Remove(c.retryFile) // If that fails, the next failure waits as long.
+		}
 		switch {
 		case outcome == supervisor.NotRunnable:
-			return c.refuse(err)
-		case outcome != supervisor.NoVerdict || errors.Is(err, errUnread) || ctx.Err() != nil || held.Err() != nil:
+			c.refuse(err)
+			return errNoVerdict
+		case err == nil:
+			return nil
+		case held.Err() != nil, ctx.Err() != nil && (outcome == supervisor.NoVerdict || outcome == supervisor.Signalled):
+			return errNoVerdict
+		case outcome != supervisor.NoVerdict && readErr == nil:
+			return c.withRetryAfter(err, asked)
+		case outcome != supervisor.NoVerdict || errors.Is(err, errUnread):
 			return err
 		}
 		c.out.note("%v; trying again", err)
 	}
 }
 
-// withRetryAfter adds to COMMAND's failure the pause that it has asked for, if any.
-func (c *consumeCommand) withRetryAfter(failure error) error {
-	text, err := os.ReadFile(c.retryFile)
-	if err != nil {
-		return failure
-	}
-	_ = os.Remove(c.retryFile) // If that fails, the next failure waits as long.
-	if failure == nil {
-		return nil
-	}
+// withRetryAfter adds to COMMAND's failure the pause that it has asked for.
+func (c *consumeCommand) withRetryAfter(failure error, text []byte) error {
 	pause, err := input.Duration(strings.TrimSpace(string(text)))
 	if err != nil {
 		c.out.note("ignoring what COMMAND wrote to $TIDELINE_RETRY_AFTER_FILE: %v", err)
@@ -248,8 +262,7 @@ func (c *consumeCommand) withRetryAfter(failure error) error {
 }
 
 // refuse ends the member, for a reason that is no event's fault and that won't pass.
-func (c *consumeCommand) refuse(why error) error {
+func (c *consumeCommand) refuse(why error) {
 	c.refusal = why
 	c.leave()
-	return why
 }

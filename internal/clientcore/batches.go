@@ -38,7 +38,6 @@ func (e *RetryError) Unwrap() error { return e.Err }
 
 // A failure is that of the event at offset, which had failed so many times before.
 type failure struct {
-	kind    api.Run_Kind
 	offset  uint64
 	before  uint32
 	text    string
@@ -47,7 +46,7 @@ type failure struct {
 
 // failureOf describes that of a batch's event at an index.
 func failureOf(b *Batch, index int, why error) *failure {
-	f := &failure{kind: b.Kind, offset: b.Entries[index].Offset, text: api.FailureText(why.Error())}
+	f := &failure{offset: b.Entries[index].Offset, text: api.FailureText(why.Error())}
 	if index == 0 {
 		f.before = b.Failures
 	}
@@ -66,24 +65,25 @@ func (r *run) failures() uint32 {
 	return 0
 }
 
-// bringsUncountedFailure reports whether the run's next event is one whose failure has been lost with a writer or a link.
-func (st *memberStream) bringsUncountedFailure() bool {
-	f := st.failure
-	return f != nil && len(st.queue) > 0 && st.queue[0].Offset == f.offset && st.run.first.Kind == f.kind && st.run.failures() <= f.before
+// lastFailure returns where the stream keeps that of a kind of batch. A parked event
+// that is retried in between must not erase, or inherit, the failure of the stream's next event.
+func (st *memberStream) lastFailure(kind api.Run_Kind) **failure {
+	if kind == api.Run_EVENTS {
+		return &st.failure
+	}
+	return &st.replayFailure
 }
 
-// replaceFailure follows a batch. A parked event that is retried in between must not erase a failure that the writer may lack.
-func (st *memberStream) replaceFailure(batch api.Run_Kind, with *failure) {
-	if batch == api.Run_EVENTS || st.failure == nil || st.failure.kind != api.Run_EVENTS {
-		st.failure = with
-	}
+// bringsUncountedFailure reports whether the run's next event is one whose failure has been lost with a writer or a link.
+func (st *memberStream) bringsUncountedFailure() bool {
+	f := *st.lastFailure(st.run.first.Kind)
+	return f != nil && len(st.queue) > 0 && st.queue[0].Offset == f.offset && st.run.failures() <= f.before
 }
 
 func (st *memberStream) reportFailure() {
-	r, f := st.run, st.failure
-	if f.kind != api.Run_EVENTS { // A parked event's count begins anew, so it can't show whether this one has been counted.
-		st.failure = nil
-	}
+	r := st.run
+	f := *st.lastFailure(r.first.Kind)
+	st.replayFailure = nil // A parked event's count begins anew, so it can't show whether this one has been counted.
 	st.endRun()
 	r.seat.say(&api.RunAck{Kind: api.RunAck_FAILED, Run: r.id, Next: r.next, Error: f.text, RetryAfterMs: f.afterMs})
 }
@@ -123,7 +123,7 @@ func (m *Member) Take(most int) *Batch {
 		b.charge = charge{cost: costOf(b.Entries), window: r.seat}
 		b.Failures = r.failures()
 		st.busy = true
-		st.replaceFailure(b.Kind, nil)
+		*st.lastFailure(b.Kind), st.replayFailure = nil, nil
 		m.inHand.add(b)
 		m.begun++
 		if !m.config.Relays {
@@ -150,7 +150,7 @@ func (m *Member) Done(b *Batch, n int, why error) {
 	st.noteHandled(b.Kind, b.Entries[:n])
 	failed := why != nil && len(rest) > 0
 	if failed {
-		st.replaceFailure(b.Kind, failureOf(b, n, why))
+		*st.lastFailure(b.Kind) = failureOf(b, n, why)
 	}
 	if r != nil && st.run == r {
 		switch {

@@ -18,7 +18,7 @@ func (st *memberStream) recaps() (acks []*api.RunAck) {
 	for _, offset := range st.replayed {
 		acks = append(acks, &api.RunAck{Kind: api.RunAck_RECAP_PARKED, Shard: st.shard, Stream: st.name, Next: offset + 1})
 	}
-	if f := st.failure; f != nil && f.kind == api.Run_EVENTS {
+	if f := st.failure; f != nil {
 		acks = append(acks, &api.RunAck{
 			Kind: api.RunAck_RECAP_FAILED, Shard: st.shard, Stream: st.name, Next: f.offset, Count: f.before, Error: f.text, RetryAfterMs: f.afterMs,
 		})

@@ -26,8 +26,9 @@ type memberStream struct {
 	// replayed has the parked events that it has handled, until that is committed. confirms is as in its last run.
 	replayed []uint64
 	confirms bool
-	// failure is how its last batch ended, or nil. It is reported again if that is lost.
-	failure *failure
+	// failure is how its last batch of events ended, or nil. It is reported again if that is lost.
+	// replayFailure is that of a parked event or a notice, until it has been reported.
+	failure, replayFailure *failure
 	// busy is set while a batch is in hand, and ready while it is in Member.ready.
 	busy, ready bool
 	idle        int // sweeps

@@ -1,11 +1,13 @@
-# A retry comes before its delay, around a change of writer
+# A retry seemed to come before its delay, around a change of writer
 
-**Open.** Rank 150: Around a change of its shard's writer, a group's event can be retried before the delay that its handler asked for. Nothing is lost. Where a delay must hold, check the time in the handler, or use a timer.
+**Fixed** in the simulator's checker. The product was right.
 
-**How it showed.** One of 20,000 new seeds broke promise 160. A member failed an event and asked for 300 ms. 20 ms later another member recapped a failure of the same event, without a delay, and the writer sent it again after the default pause of 200 ms.
+**How it showed.** One of 20,000 new seeds, 7303617, broke G6. A member failed an event and asked for 300 ms, and the writer sent it again after the default pause of 200 ms.
 
-**Cause.** Not found. The first member had had the event for 3.8 s, and reported its failure under a run of the epoch before. The writer seems never to have counted that.
+**Cause.** An independent review of the design traced it. That member was frozen from 2.0 s to 5.72 s, and its lease ended at 4.77 s. A second member took the event, and failed it at 5.14 s with no delay, which was committed. The first then thawed and asked for its delay, and the checker credited that with the second's commit. Promise 160 lets a failure go uncounted if its member has ended.
 
-**A wrong guess.** We thought that the recap had replaced a pause that was under way, and had it keep the longer delay. The seed failed just as before, so that change was dropped.
+**A wrong guess.** We thought that a recap had replaced a pause that was under way, and had it keep the longer delay. The seed failed just as before, so that change was dropped.
 
-**Test.** `TestARetryAfterAChangeOfWriterKeepsItsDelay` plays the seed, and is expected to fail. Any change of timing plays it differently, so it should become a story.
+**Fix.** The checker ignores a failure from a member whose stream another has taken since.
+
+**Test.** `TestARetryAfterAChangeOfWriterKeepsItsDelay` plays the seed. The mutant G6 is still caught.

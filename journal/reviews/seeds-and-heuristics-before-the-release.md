@@ -2,7 +2,7 @@
 
 ## Seeds
 
-**20,000 new seeds ran, and one failed:** 7303617, which shows [an open bug](../bugs/retry-comes-early-after-a-change-of-writer.md). Only the last range was on the final code.
+**20,000 new seeds ran, and one failed:** 7303617, which showed [a mistake in the checker](../bugs/retry-comes-early-after-a-change-of-writer.md). Only the last range was on the final code.
 
 | first seed | seeds | commit |
 | --- | --- | --- |

@@ -152,7 +152,7 @@ func (s *stream) takePage(page record.Page, err error) {
 		s.unread = page.Next
 		s.findFirst()
 	case outcome == history.Unavailable || outcome == history.Lost && !lost.Accepted:
-		s.rest(timing.Sweep)
+		s.rereadAt = s.d.groups.Now() + timing.Sweep
 	case s.wantsReplay():
 		s.takeReplay(nil)
 	case outcome == history.Trimmed:

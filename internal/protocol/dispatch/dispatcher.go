@@ -226,13 +226,7 @@ func (d *dispatcher) sweep(now time.Duration) {
 		d.schedule()
 	}
 	d.catchUp()
-	d.resting = slices.DeleteFunc(d.resting, func(s *stream) bool {
-		if now >= s.restsUntil {
-			s.restsUntil = 0
-			s.wake()
-		}
-		return s.restsUntil == 0
-	})
+	d.sweepResting(now)
 	if horizon := min(d.shard.log.Horizon(), d.scanned); horizon > d.horizon {
 		d.loadExpired()
 		d.horizon = horizon
@@ -244,8 +238,12 @@ func (d *dispatcher) sweep(now time.Duration) {
 		d.loadExpired()
 		d.floors = floors
 		for _, s := range d.list {
-			if s.unread < floors.Of([]byte(s.Stream)) {
+			floor := floors.Of([]byte(s.Stream))
+			if s.unread < floor {
 				s.recount()
+			}
+			if offset, _, last := s.next(); offset < floor {
+				last.checkAt = now
 			}
 		}
 	}

@@ -44,14 +44,9 @@ func (s *stream) takeDormant() {
 	if !behind {
 		return
 	}
-	s.Backlog, s.delayMs = backlog, d.progress().Delays[s.Stream]
+	s.Backlog, s.firstFailure = backlog, d.savedFailure(backlog)
 	if s.unread = s.From; s.From < max(d.horizon, d.floors.Of([]byte(s.Stream))) {
 		d.horizon, d.floors = 0, nil // The next sweep holds it against them.
-	}
-	if s.Failures > 0 { // An earlier writer began the pause.
-		if left := s.FailedAt + s.pauseAfter(s.Failures) - d.groups.Now(); left > 0 {
-			s.rest(left)
-		}
 	}
 }
 

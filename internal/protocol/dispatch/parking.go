@@ -16,9 +16,11 @@ type parking struct {
 	awaitsParking bool
 	parkedAt      record.Offset
 	// replays has the parked events to deliver again, each in a run of its own. replay is the first, if it has just been read.
-	replays        []record.Offset
-	replay         *api.Entry
+	replays []record.Offset
+	replay  *api.Entry
+	// These are the first's too. See failures.go.
 	replayFailures uint32
+	replayFailure  failure
 }
 
 func (s *stream) key(offset record.Offset) groups.ParkedKey {
@@ -36,11 +38,11 @@ func (s *stream) mayPark(failures uint32) bool {
 	return after > 0 && failures >= after && s.Stream != groups.NoticeStream
 }
 
-// park sets an event aside, or back, and reports whether there was room for that.
-func (s *stream) park(e sent, isReplay bool, text string) bool {
+// park sets an event aside, or back. Without room for that it changes nothing.
+func (s *stream) park(e sent, isReplay bool, text string) {
 	d := s.d
 	if !isReplay && len(d.progress().Parked) >= api.MaxParked {
-		return false
+		return
 	}
 	backlog, unread, counted, others := s.Backlog, s.unread, s.counted, d.parked
 	d.parked = append(d.parked, groups.Parked{Key: s.key(e.offset), Error: api.FailureText(text)})
@@ -49,13 +51,12 @@ func (s *stream) park(e sent, isReplay bool, text string) bool {
 	}
 	if !d.save() {
 		s.Backlog, s.unread, s.counted, d.parked = backlog, unread, counted, others
-		return false
+		return
 	}
 	d.groups.Count(coverage.GroupParked)
 	s.awaitsParking, s.parkedAt = true, e.offset
 	s.forgetReplay(e.offset)
 	s.suspicion = suspicion{}
-	return true
 }
 
 // noteParked takes the committed changes to parked events.
@@ -83,7 +84,9 @@ func (d *dispatcher) noteParked(c *groups.Change) {
 
 func (s *stream) forgetReplay(offset record.Offset) {
 	if i := slices.Index(s.replays, offset); i >= 0 {
-		s.replays, s.replay, s.replayFailures = slices.Delete(s.replays, i, i+1), nil, 0
+		if s.replays = slices.Delete(s.replays, i, i+1); i == 0 {
+			s.replay, s.replayFailures = nil, 0
+		}
 		s.wake()
 	}
 }

@@ -36,7 +36,7 @@ func describe(b groups.Backlog, s *stream) *api.PendingStream {
 		return p
 	}
 	if b.Failures > 0 {
-		p.LastError = s.lastError
+		p.LastError = s.firstFailure.text
 	}
 	if s.holder != nil {
 		p.Member = s.holder.name

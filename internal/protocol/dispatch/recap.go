@@ -31,8 +31,7 @@ func (d *dispatcher) recap(from *member, ack *api.RunAck) (committed bool) {
 		s = d.stream(ack.Stream)
 	}
 	if s != nil && next > s.recapped {
-		if s.recapped = next; next > s.From { // It must not wait out the pause after a parked event's failure.
-			s.restsUntil = min(s.restsUntil, d.groups.Now())
+		if s.recapped = next; next > s.From {
 			s.wake()
 		}
 	}

@@ -104,8 +104,8 @@ func (d *dispatcher) save() bool {
 	for _, name := range slices.Sorted(maps.Keys(d.changed)) {
 		if s := d.streams[name]; s != nil && s.From < s.End {
 			c.Backlogs = append(c.Backlogs, s.Backlog)
-			if s.Failures > 0 && s.delayMs > 0 && d.groups.Version() >= api.ClusterVersion4 {
-				c.Delays = append(c.Delays, groups.Delay{Stream: name, Ms: s.delayMs})
+			if s.Failures > 0 && s.firstFailure.delayMs > 0 && d.groups.Version() >= api.ClusterVersion4 {
+				c.Delays = append(c.Delays, groups.Delay{Stream: name, Ms: s.firstFailure.delayMs})
 			}
 		} else if _, had := p.Backlogs[name]; had {
 			c.CaughtUp = append(c.CaughtUp, name)

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/latency"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // maxRunBytes bounds a stream's unacknowledged deliveries. So does a quarter of its
@@ -53,9 +52,8 @@ type stream struct {
 	returned bool
 	// ration bounds the events of a run, unless it is 0. It is for a member that has dropped some for want of room.
 	ration int
-	// delayMs is the pause that the handler asked for at the last failure, or 0. lastError is what that said.
-	delayMs   uint32
-	lastError string
+	// firstFailure goes with Failures. See failures.go.
+	firstFailure failure
 	parking
 	loan
 	queueing
@@ -64,8 +62,9 @@ type stream struct {
 	// awake is set while it is in Groups.ready, and reading while it waits for a read.
 	awake, reading bool
 	waitsAt        *Seat
-	// restsUntil is 0 unless it is in dispatcher.resting.
-	restsUntil time.Duration
+	// rests is set while it is in dispatcher.resting. rereadAt is when a read that has failed is made again, or 0.
+	rests    bool
+	rereadAt time.Duration
 }
 
 // A run is as in api.Run. The zero run is none.
@@ -119,9 +118,10 @@ func (s *stream) advance() {
 	switch owner := s.findOwner(); {
 	case s.holder != nil && (s.holder != owner || !hasWork || owner.seat.isDraining()):
 		s.recall()
-	case s.reading || s.restsUntil != 0 || awaitsCommit:
+	case s.reading || s.restsUntil(s.rereadAt) || awaitsCommit:
 	case s.passRecapped(): // A member that leaves waits for this, so it needs no seat.
 	case s.takeRecappedFailure():
+	case s.restsUntil(s.retryAt()):
 	case s.move(owner):
 	case owner == nil || owner.seat == nil:
 	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.isStuck() || len(s.replays) > 0):
@@ -241,48 +241,6 @@ func (s *stream) handled(n int) {
 	} else {
 		s.unpark(last.offset)
 	}
-}
-
-// fail has the first event that is not acknowledged tried again, or parks it. Nobody may hold the stream.
-func (s *stream) fail(failed sent, isReplay bool, text string, delayMs uint32) {
-	failures := &s.Failures
-	if isReplay && !s.isParked(failed.offset) {
-		s.forgetReplay(failed.offset)
-		return
-	} else if isReplay {
-		failures = &s.replayFailures
-	}
-	*failures++
-	s.lastError = api.FailureText(text)
-	s.delayMs = min(delayMs, uint32(api.MaxRetryAfter.Milliseconds()))
-	s.d.noteChange(s)
-	s.d.unsaved = true
-	if !s.mayPark(*failures) || !s.park(failed, isReplay, text) {
-		s.rest(s.pauseAfter(*failures))
-	}
-}
-
-// failUnsent is fail for an event that may be in memory, where parking would not pass it.
-func (s *stream) failUnsent(failed sent, isReplay bool, text string, delayMs uint32) {
-	s.dropCache()
-	s.unread = s.From
-	s.fail(failed, isReplay, text, delayMs)
-}
-
-// pauseAfter returns how long an event waits for its next try, once it has failed at least once.
-func (s *stream) pauseAfter(failures uint32) time.Duration {
-	const mostDoublings = 16
-	if s.delayMs > 0 {
-		return time.Duration(s.delayMs) * time.Millisecond
-	}
-	return min(timing.FirstRetry<<min(failures-1, mostDoublings), timing.LongestRetry)
-}
-
-func (s *stream) rest(d time.Duration) {
-	if s.restsUntil == 0 {
-		s.d.resting = append(s.d.resting, s)
-	}
-	s.restsUntil = s.d.groups.Now() + d
 }
 
 // release notes that nobody is handling the stream.

@@ -68,7 +68,7 @@ var ofGroups = []Mutant{
 		{"clientcore/member.go", " && !m.awaitsCommit()", ""},
 	}},
 	{"G6", "an event comes again before the delay that its handler asked for", []Edit{
-		{"protocol/dispatch/stream.go", "if s.delayMs > 0 {", "if false {"},
+		{"protocol/dispatch/failures.go", "if delayMs > 0 {", "if false {"},
 	}},
 	{"G7", "a member that drains begins events", []Edit{
 		{"clientcore/batches.go", "m.err != nil || m.draining", "m.err != nil"},
