@@ -118,7 +118,7 @@ const (
 	RunAck_ROOM RunAck_Kind = 7
 	// The run in subject waits for a free slot.
 	RunAck_WAITING RunAck_Kind = 8
-	// It no longer does.
+	// It no longer does, or its event is in hand already.
 	RunAck_STARTED RunAck_Kind = 9
 	// The member begins no more batches.
 	RunAck_DRAINING RunAck_Kind = 10
@@ -712,7 +712,9 @@ type RunAck struct {
 	// With ROOM. With RELEASED, unless it is 0: the member has dropped events that took its room, and takes so many at a time.
 	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
 	// With FAILED: the pause before the next try, in place of the usual one.
-	RetryAfterMs  uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With STARTED: for how long the member has had the stream's event in hand, from an earlier run.
+	RunningMs     uint64 `protobuf:"varint,11,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *RunAck) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *RunAck) GetRunningMs() uint64 {
+	if x != nil {
+		return x.RunningMs
+	}
+	return 0
+}
+
 // A Receipt is what a member needs to take a batch over from another node. Callers get it as bytes.
 type Receipt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -828,7 +837,15 @@ type Receipt struct {
 	// The first event's offset, and then each next one's distance from the last.
 	Steps []uint64 `protobuf:"varint,6,rep,packed,name=steps,proto3" json:"steps,omitempty"`
 	// How often the first has failed.
-	Failures      uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	Failures uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	// A hash of the group and the member's incarnation.
+	Member uint64 `protobuf:"fixed64,8,opt,name=member,proto3" json:"member,omitempty"`
+	// What the member had handled of the stream before: its events below an offset, and the latest of the parked ones.
+	Handled  uint64   `protobuf:"varint,9,opt,name=handled,proto3" json:"handled,omitempty"`
+	Replayed []uint64 `protobuf:"varint,10,rep,packed,name=replayed,proto3" json:"replayed,omitempty"`
+	// A version of the history's map that has the batch's epoch, or 0.
+	MapVersion    uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	TakenUnixMs   int64  `protobuf:"varint,12,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +929,41 @@ func (x *Receipt) GetFailures() uint32 {
 	return 0
 }
 
+func (x *Receipt) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Receipt) GetHandled() uint64 {
+	if x != nil {
+		return x.Handled
+	}
+	return 0
+}
+
+func (x *Receipt) GetReplayed() []uint64 {
+	if x != nil {
+		return x.Replayed
+	}
+	return nil
+}
+
+func (x *Receipt) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Receipt) GetTakenUnixMs() int64 {
+	if x != nil {
+		return x.TakenUnixMs
+	}
+	return 0
+}
+
 var File_api_groups_proto protoreflect.FileDescriptor
 
 const file_api_groups_proto_rawDesc = "" +
@@ -976,7 +1028,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\aBARRIER\x10\x04\x12\t\n" +
 	"\x05SAVED\x10\x05\x12\r\n" +
 	"\tCOMMITTED\x10\x06\x12\v\n" +
-	"\aPROCEED\x10\a\"\xce\x03\n" +
+	"\aPROCEED\x10\a\"\xed\x03\n" +
 	"\x06RunAck\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.RunAck.KindR\x04kind\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
@@ -988,7 +1040,9 @@ const file_api_groups_proto_rawDesc = "" +
 	"\asubject\x18\b \x01(\x04R\asubject\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12$\n" +
 	"\x0eretry_after_ms\x18\n" +
-	" \x01(\rR\fretryAfterMs\"\xbf\x01\n" +
+	" \x01(\rR\fretryAfterMs\x12\x1d\n" +
+	"\n" +
+	"running_ms\x18\v \x01(\x04R\trunningMs\"\xbf\x01\n" +
 	"\x04Kind\x12\v\n" +
 	"\aHANDLED\x10\x00\x12\f\n" +
 	"\bRELEASED\x10\x01\x12\n" +
@@ -1006,7 +1060,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x05HOLDS\x10\v\x12\n" +
 	"\n" +
 	"\x06TRYING\x10\f\x12\x10\n" +
-	"\fRECAP_FAILED\x10\r\"\xbe\x01\n" +
+	"\fRECAP_FAILED\x10\r\"\xd1\x02\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.tideline.v1.Run.KindR\x04kind\x12\x14\n" +
@@ -1014,7 +1068,14 @@ const file_api_groups_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06stream\x18\x05 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05steps\x18\x06 \x03(\x04R\x05steps\x12\x1a\n" +
-	"\bfailures\x18\a \x01(\rR\bfailuresB$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"\bfailures\x18\a \x01(\rR\bfailures\x12\x16\n" +
+	"\x06member\x18\b \x01(\x06R\x06member\x12\x18\n" +
+	"\ahandled\x18\t \x01(\x04R\ahandled\x12\x1a\n" +
+	"\breplayed\x18\n" +
+	" \x03(\x04R\breplayed\x12\x1f\n" +
+	"\vmap_version\x18\v \x01(\x04R\n" +
+	"mapVersion\x12\"\n" +
+	"\rtaken_unix_ms\x18\f \x01(\x03R\vtakenUnixMsB$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_groups_proto_rawDescOnce sync.Once

@@ -4346,7 +4346,9 @@ type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The last version of the map that it has in common with the history before.
-	ForkedAt      uint64 `protobuf:"varint,2,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
+	ForkedAt uint64 `protobuf:"varint,2,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
+	// It began with a move to new addresses, which gives up nothing of that version.
+	Moved         bool `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4393,6 +4395,13 @@ func (x *History) GetForkedAt() uint64 {
 		return x.ForkedAt
 	}
 	return 0
+}
+
+func (x *History) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 type Route struct {
@@ -6007,10 +6016,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0eknows_standbys\x18\x90\x03 \x01(\bR\rknowsStandbys\".\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"6\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"L\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"\x83\x01\n" +
+	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\x12\x14\n" +
+	"\x05moved\x18\x03 \x01(\bR\x05moved\"\x83\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -5712,6 +5712,7 @@ type ConsumeRequest struct {
 	// No more batches come once the unacknowledged ones have about so many bytes. The default is 256 MiB.
 	MaxBytes uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Goes on with a member whose last Batch was resumable, in place of joining. It needs generation too.
+	// The member keeps the ttl_ms that it joined with, and each of max_batches, max_events and max_bytes that is left out.
 	// NOT_FOUND says that the member has ended: drop its batches, and join anew.
 	Resume        *ConsumeRequest_Resume `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6294,13 +6295,13 @@ type GroupLag struct {
 	FullWindows uint32 `protobuf:"varint,8,opt,name=full_windows,json=fullWindows,proto3" json:"full_windows,omitempty"`
 	FullShards  uint32 `protobuf:"varint,9,opt,name=full_shards,json=fullShards,proto3" json:"full_shards,omitempty"`
 	// Streams whose next event a handler has, and those that a member with a free slot could begin. A failing
-	// stream is not waiting. Their sum is how many slots the group could use. Nodes of 0.4.0 count neither, nor the times.
+	// stream waits once its retry is due. Their sum is how many slots the group could use. Nodes of 0.4.0 count neither, nor the times.
 	RunningStreams uint64 `protobuf:"varint,10,opt,name=running_streams,json=runningStreams,proto3" json:"running_streams,omitempty"`
 	WaitingStreams uint64 `protobuf:"varint,11,opt,name=waiting_streams,json=waitingStreams,proto3" json:"waiting_streams,omitempty"`
 	// The longest that an event waits to be handled, or fails. The time of a handler that is still running is left
 	// out, also for the events behind it. So this stays low during a long task, and rises when the group is behind.
 	WaitingMs uint64 `protobuf:"varint,12,opt,name=waiting_ms,json=waitingMs,proto3" json:"waiting_ms,omitempty"`
-	// The longest that a handler has had its event, or that the shard's present writer knows of.
+	// The longest that a handler has had its event.
 	RunningMs     uint64 `protobuf:"varint,13,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8858,8 +8859,8 @@ type ConsumeRequest_Resume struct {
 	// The receipt of each batch that no Acknowledge is known to have named. Acknowledge them under the same ids.
 	// A stream has at most one: its next batch shows that the last one's Acknowledge has arrived.
 	InHand [][]byte `protobuf:"bytes,3,rep,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
-	// Batches that you have lately acknowledged, of each stream the last. The node may have failed before that
-	// was saved, and these keep their events from coming again.
+	// Batches that you have acknowledged, of each stream the last: the newest, up to 1 MiB of receipts. The node may have
+	// failed before that was saved, and these keep their events from coming again. Those of other members are ignored.
 	Acknowledged  []*ConsumeRequest_Acknowledged `protobuf:"bytes,4,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8927,7 +8928,9 @@ type ConsumeRequest_Acknowledged struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// So many of its events were handled.
-	Handled       uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
+	Handled uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
+	// As you reported it, if the next event failed. Without it, that failure may go uncounted, with its delay.
+	Failure       *AcknowledgeRequest_Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8974,6 +8977,13 @@ func (x *ConsumeRequest_Acknowledged) GetHandled() uint32 {
 		return x.Handled
 	}
 	return 0
+}
+
+func (x *ConsumeRequest_Acknowledged) GetFailure() *AcknowledgeRequest_Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
 }
 
 type AcknowledgeRequest_Failure struct {
@@ -9666,7 +9676,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
-	"\fGroupChanged\"\xf7\x04\n" +
+	"\fGroupChanged\"\xbb\x05\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
@@ -9690,10 +9700,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
 	"\ain_hand\x18\x03 \x03(\fR\x06inHand\x12L\n" +
-	"\facknowledged\x18\x04 \x03(\v2(.tideline.v1.ConsumeRequest.AcknowledgedR\facknowledged\x1aB\n" +
+	"\facknowledged\x18\x04 \x03(\v2(.tideline.v1.ConsumeRequest.AcknowledgedR\facknowledged\x1a\x85\x01\n" +
 	"\fAcknowledged\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
-	"\ahandled\x18\x02 \x01(\rR\ahandledB\n" +
+	"\ahandled\x18\x02 \x01(\rR\ahandled\x12A\n" +
+	"\afailure\x18\x03 \x01(\v2'.tideline.v1.AcknowledgeRequest.FailureR\afailureB\n" +
 	"\n" +
 	"\b_streams\"\x82\x02\n" +
 	"\x05Batch\x12\x16\n" +
@@ -10174,115 +10185,116 @@ var file_api_tideline_proto_depIdxs = []int32{
 	107, // 74: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
 	87,  // 75: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
 	110, // 76: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
-	3,   // 77: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	12,  // 78: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	15,  // 79: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	16,  // 80: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	18,  // 81: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	21,  // 82: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	22,  // 83: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	32,  // 84: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	23,  // 85: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
-	25,  // 86: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
-	36,  // 87: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	40,  // 88: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	42,  // 89: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	42,  // 90: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	43,  // 91: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	40,  // 92: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	38,  // 93: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	39,  // 94: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	44,  // 95: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	44,  // 96: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	46,  // 97: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	47,  // 98: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	6,   // 99: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	6,   // 100: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	7,   // 101: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	9,   // 102: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	88,  // 103: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	90,  // 104: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	49,  // 105: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	59,  // 106: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	63,  // 107: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	65,  // 108: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	67,  // 109: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	71,  // 110: tideline.v1.Tideline.ListPending:input_type -> tideline.v1.ListPendingRequest
-	61,  // 111: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	61,  // 112: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	61,  // 113: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	61,  // 114: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	75,  // 115: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	75,  // 116: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	75,  // 117: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	77,  // 118: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	77,  // 119: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	79,  // 120: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	79,  // 121: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	81,  // 122: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	82,  // 123: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	83,  // 124: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	84,  // 125: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	27,  // 126: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
-	28,  // 127: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
-	29,  // 128: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
-	11,  // 129: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	13,  // 130: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	17,  // 131: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	17,  // 132: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	19,  // 133: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	11,  // 134: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	11,  // 135: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	34,  // 136: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	24,  // 137: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
-	26,  // 138: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
-	37,  // 139: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	41,  // 140: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	13,  // 141: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	13,  // 142: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	11,  // 143: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	11,  // 144: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	11,  // 145: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	11,  // 146: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	45,  // 147: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	45,  // 148: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	11,  // 149: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	48,  // 150: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	11,  // 151: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	11,  // 152: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	8,   // 153: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	10,  // 154: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	89,  // 155: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	91,  // 156: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	50,  // 157: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	60,  // 158: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	64,  // 159: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	66,  // 160: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	68,  // 161: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	72,  // 162: tideline.v1.Tideline.ListPending:output_type -> tideline.v1.ListPendingResponse
-	62,  // 163: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	62,  // 164: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	62,  // 165: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	62,  // 166: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	76,  // 167: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	76,  // 168: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	76,  // 169: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	78,  // 170: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	11,  // 171: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	80,  // 172: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	80,  // 173: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	11,  // 174: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	11,  // 175: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	85,  // 176: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	86,  // 177: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	11,  // 178: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
-	11,  // 179: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
-	30,  // 180: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
-	129, // [129:181] is the sub-list for method output_type
-	77,  // [77:129] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	111, // 77: tideline.v1.ConsumeRequest.Acknowledged.failure:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	3,   // 78: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	12,  // 79: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	15,  // 80: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	16,  // 81: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	18,  // 82: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	21,  // 83: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	22,  // 84: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	32,  // 85: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	23,  // 86: tideline.v1.Tideline.WatchPipeline:input_type -> tideline.v1.WatchManyRequest
+	25,  // 87: tideline.v1.Tideline.Standby:input_type -> tideline.v1.StandbyRequest
+	36,  // 88: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	40,  // 89: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	42,  // 90: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	42,  // 91: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	43,  // 92: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	40,  // 93: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	38,  // 94: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	39,  // 95: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	44,  // 96: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	44,  // 97: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	46,  // 98: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	47,  // 99: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	6,   // 100: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	6,   // 101: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	7,   // 102: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	9,   // 103: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	88,  // 104: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	90,  // 105: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	49,  // 106: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	59,  // 107: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	63,  // 108: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	65,  // 109: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	67,  // 110: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	71,  // 111: tideline.v1.Tideline.ListPending:input_type -> tideline.v1.ListPendingRequest
+	61,  // 112: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	61,  // 113: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	61,  // 114: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	61,  // 115: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	75,  // 116: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	75,  // 117: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	75,  // 118: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	77,  // 119: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	77,  // 120: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	79,  // 121: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	79,  // 122: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	81,  // 123: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	82,  // 124: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	83,  // 125: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	84,  // 126: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	27,  // 127: tideline.v1.Tideline.SetTimer:input_type -> tideline.v1.SetTimerRequest
+	28,  // 128: tideline.v1.Tideline.CancelTimer:input_type -> tideline.v1.CancelTimerRequest
+	29,  // 129: tideline.v1.Tideline.ListTimers:input_type -> tideline.v1.ListTimersRequest
+	11,  // 130: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	13,  // 131: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	17,  // 132: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	17,  // 133: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19,  // 134: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	11,  // 135: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	11,  // 136: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	34,  // 137: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	24,  // 138: tideline.v1.Tideline.WatchPipeline:output_type -> tideline.v1.WatchManyResponse
+	26,  // 139: tideline.v1.Tideline.Standby:output_type -> tideline.v1.StandbyResponse
+	37,  // 140: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	41,  // 141: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	13,  // 142: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	13,  // 143: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	11,  // 144: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	11,  // 145: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	11,  // 146: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	11,  // 147: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	45,  // 148: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	45,  // 149: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	11,  // 150: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	48,  // 151: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	11,  // 152: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	11,  // 153: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	8,   // 154: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	10,  // 155: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	89,  // 156: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	91,  // 157: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	50,  // 158: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	60,  // 159: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	64,  // 160: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	66,  // 161: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	68,  // 162: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	72,  // 163: tideline.v1.Tideline.ListPending:output_type -> tideline.v1.ListPendingResponse
+	62,  // 164: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 165: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 166: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	62,  // 167: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	76,  // 168: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	76,  // 169: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	76,  // 170: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	78,  // 171: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	11,  // 172: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	80,  // 173: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	80,  // 174: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	11,  // 175: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	11,  // 176: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	85,  // 177: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	86,  // 178: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	11,  // 179: tideline.v1.Tideline.SetTimer:output_type -> tideline.v1.WriteResponse
+	11,  // 180: tideline.v1.Tideline.CancelTimer:output_type -> tideline.v1.WriteResponse
+	30,  // 181: tideline.v1.Tideline.ListTimers:output_type -> tideline.v1.ListTimersResponse
+	130, // [130:182] is the sub-list for method output_type
+	78,  // [78:130] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }

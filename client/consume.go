@@ -35,9 +35,9 @@ func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOp
 // ConsumeBatches is Consume for a caller that takes batches from the Member itself. serve is called each time that
 // it has joined. It must finish its batches, and return the error of Next. When ctx ends, the member drains.
 func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o ConsumeOptions, serve func(context.Context, *Member) error) error {
-	for warned := false; ctx.Err() == nil; {
+	for warned, hasJoined := false, false; ctx.Err() == nil; {
 		m, err := c.Join(ctx, group, streams, o)
-		if errors.Is(err, ErrLost) {
+		if errors.Is(err, ErrLost) || errors.Is(err, ErrStateFull) && hasJoined {
 			if !warned {
 				slog.Warn("tideline: a member waits for an operator before it joins its group", "group", group, "error", err)
 			}
@@ -46,7 +46,7 @@ func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o Co
 			continue
 		}
 		if err == nil {
-			warned = false
+			warned, hasJoined = false, true
 			forget := context.AfterFunc(ctx, m.Drain)
 			o.Generation, err = m.generation, cmp.Or(serve(ctx, m), ErrClosed)
 			forget()

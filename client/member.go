@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"math"
 	"os"
 	"strconv"
@@ -52,6 +53,8 @@ type ConsumeOptions struct {
 	// OnResync is told by Consume that events of a shard may have been gone before the group got to them, as
 	// when retention has overtaken it. One member is told. By default it logs a warning with package slog.
 	OnResync func(Event)
+
+	meta map[string]string
 }
 
 // A Member is one registration in a consumer group. It is safe for concurrent use.
@@ -110,6 +113,7 @@ func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOpti
 		Service: api.MembersOf(g.Name), Name: uniqueName(o.Name), TTL: o.TTL, Linger: &o.Linger,
 		Meta: map[string]string{api.GenerationKey: strconv.FormatUint(g.Generation, 10)},
 	}
+	maps.Copy(in.Meta, o.meta)
 	lease, err := c.Register(ctx, in, LeaseOptions{})
 	if err != nil {
 		return nil, err
@@ -313,20 +317,28 @@ func (m *Member) Drain() {
 // Leave drains the member, waits for the batches in hand, and then ends it. Next returns ErrClosed
 // from then on. If ctx or Config.Timeout ends first, the streams pass on when the lease has expired.
 func (m *Member) Leave(ctx context.Context) error {
-	c, left := m.client, make(chan struct{})
-	ctx, cancel := c.until(ctx, c.deadline(ctx))
+	ctx, cancel := m.client.until(ctx, m.client.deadline(ctx))
 	defer cancel()
+	if err := m.finish(ctx); err != nil {
+		m.Abandon()
+		return err
+	}
+	return m.lease.release(ctx)
+}
+
+// finish is Leave, but for the deregistration.
+func (m *Member) finish(ctx context.Context) error {
+	c, left := m.client, make(chan struct{})
 	m.Drain()
 	c.mu.Lock()
 	m.core.Leave(func() { close(left) })
 	c.unlock()
 	select {
 	case <-left:
+		return nil
 	case <-ctx.Done():
-		m.Abandon()
 		return ctx.Err()
 	}
-	return m.lease.release(ctx)
 }
 
 // Abandon ends the member as a crash would. Its streams pass on when the lease has expired.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -25,7 +26,7 @@ var errResumed = fmt.Errorf("%w: the member has ended, or a later call has resum
 type Resumption struct {
 	Group, Streams, Name string
 	// Term must be higher than that of any earlier resumption.
-	Term uint64
+	Generation, Term uint64
 	// InHand has the batches that are not done. Of those in Done, the first Handled events were.
 	InHand []*api.Receipt
 	Done   []DoneBatch
@@ -35,12 +36,20 @@ type Resumption struct {
 type DoneBatch struct {
 	Receipt *api.Receipt
 	Handled int
+	// Failure is that of the next event, or nil.
+	Failure error
+}
+
+// WithMeta returns options whose member keeps some items in its registration, for whoever resumes it.
+func WithMeta(o ConsumeOptions, meta map[string]string) ConsumeOptions {
+	o.meta = meta
+	return o
 }
 
 // ResumeMember takes a member over, and returns a Batch without events for each of r.InHand. It
-// fails with ErrNoLease if the member has ended. o needs its Generation, and its TTL is ignored.
-func ResumeMember(ctx context.Context, c *Client, r Resumption, o ConsumeOptions) (*Member, []*Batch, error) {
-	if r.Term == 0 || r.Term == lastTerm || o.Generation == 0 {
+// fails with ErrNoLease if the member has ended. options is given its registration, whose TTL it keeps.
+func ResumeMember(ctx context.Context, c *Client, r Resumption, options func(Instance) ConsumeOptions) (*Member, []*Batch, error) {
+	if r.Term == 0 || r.Term == lastTerm || r.Generation == 0 {
 		return nil, nil, invalid("to resume a member takes its generation, and a term from 1")
 	}
 	if err := cmp.Or(checkGroupName(r.Group), checkPrefix(r.Streams)); err != nil {
@@ -59,7 +68,7 @@ func ResumeMember(ctx context.Context, c *Client, r Resumption, o ConsumeOptions
 	}
 	defer c.unlock()
 	lease.keeper.NoteUpdate(in.Revision)
-	m := c.newMember(&api.GroupDefinition{Name: r.Group, Streams: r.Streams, Generation: o.Generation}, lease, r.Term, o)
+	m := c.newMember(&api.GroupDefinition{Name: r.Group, Streams: r.Streams, Generation: r.Generation}, lease, r.Term, options(in))
 	batches, ok := m.adopt(r)
 	if !ok {
 		lease.keeper.Stop()
@@ -68,18 +77,26 @@ func ResumeMember(ctx context.Context, c *Client, r Resumption, o ConsumeOptions
 	return m, batches, nil
 }
 
+// findMember returns a member's registration, provided that its term is below some bound.
+func (c *Client) findMember(ctx context.Context, group, name string, below uint64) (Instance, error) {
+	listing, err := c.Discover(ctx, api.MembersOf(group), DiscoverOptions{IncludeUnheard: true})
+	if err != nil {
+		return Instance{}, err
+	}
+	i := slices.IndexFunc(listing.Instances, func(in Instance) bool { return in.Name == name })
+	if i < 0 || api.TermOf(listing.Instances[i].Meta) >= below {
+		return Instance{}, errResumed
+	}
+	return listing.Instances[i], nil
+}
+
 // raiseTerm gives a member a term, provided that it has one below some bound.
 func (c *Client) raiseTerm(ctx context.Context, group, name string, below, term uint64) (Instance, error) {
 	for {
-		listing, err := c.Discover(ctx, api.MembersOf(group), DiscoverOptions{IncludeUnheard: true})
+		in, err := c.findMember(ctx, group, name, below)
 		if err != nil {
-			return Instance{}, err
+			return in, err
 		}
-		i := slices.IndexFunc(listing.Instances, func(in Instance) bool { return in.Name == name })
-		if i < 0 || api.TermOf(listing.Instances[i].Meta) >= below {
-			return Instance{}, errResumed
-		}
-		in := listing.Instances[i]
 		meta := map[string]string{}
 		maps.Copy(meta, in.Meta)
 		meta[api.TermKey] = strconv.FormatUint(term, 10)
@@ -115,14 +132,13 @@ func (c *Client) holdAgain(ctx context.Context, in Instance) (*Lease, error) {
 // adopt needs the client's lock, which must not have been let go since the member began.
 func (m *Member) adopt(r Resumption) (batches []*Batch, ok bool) {
 	for _, done := range r.Done {
-		core := m.core.Adopt(done.Receipt)
-		if core == nil {
+		if !m.core.AdoptDone(done.Receipt, done.Handled, done.Failure) {
 			return nil, false
 		}
-		m.core.Done(core, min(done.Handled, len(core.Entries)), nil)
 	}
+	now := time.Now().UnixMilli()
 	for _, receipt := range r.InHand {
-		core := m.core.Adopt(receipt)
+		core := m.core.Adopt(receipt, time.Duration(max(now-cmp.Or(receipt.TakenUnixMs, now), 0))*time.Millisecond)
 		if core == nil {
 			return nil, false
 		}
@@ -133,7 +149,14 @@ func (m *Member) adopt(r Resumption) (batches []*Batch, ok bool) {
 }
 
 // ReceiptOf returns what ResumeMember needs of a batch that Next has just returned.
-func ReceiptOf(b *Batch) *api.Receipt { return b.core.Receipt() }
+func ReceiptOf(b *Batch) *api.Receipt {
+	c := b.member.client
+	c.mu.Lock()
+	defer c.unlock()
+	receipt := b.member.core.Receipt(b.core)
+	receipt.TakenUnixMs = time.Now().UnixMilli()
+	return receipt
+}
 
 // Relayed says that a gateway has sent a batch on to its caller, so that its events take no more memory here.
 func Relayed(b *Batch) {
@@ -149,9 +172,28 @@ func Relayed(b *Batch) {
 // Dismiss ends a member whose caller has fallen silent, and passes its streams on, unless another gateway has taken it over.
 func Dismiss(ctx context.Context, m *Member) error {
 	m.Abandon()
-	group, _ := api.GroupOfMembers(m.lease.instance.Service)
-	if _, err := m.client.raiseTerm(ctx, group, m.name, m.term+1, lastTerm); err != nil {
+	if _, err := m.client.raiseTerm(ctx, m.group(), m.name, m.term+1, lastTerm); err != nil {
 		return err
 	}
 	return m.lease.release(ctx)
+}
+
+// LeaveUnlessResumed is Leave. A caller that got no answer may have taken the member to another gateway, which must then save its work.
+func LeaveUnlessResumed(ctx context.Context, m *Member) error {
+	ctx, cancel := m.client.until(ctx, m.client.deadline(ctx))
+	defer cancel()
+	err := m.finish(ctx)
+	if err == nil {
+		_, err = m.client.findMember(ctx, m.group(), m.name, m.term+1)
+	}
+	if err != nil {
+		m.Abandon()
+		return err
+	}
+	return m.lease.release(ctx)
+}
+
+func (m *Member) group() string {
+	group, _ := api.GroupOfMembers(m.lease.instance.Service)
+	return group
 }

@@ -21,9 +21,8 @@ type Batch struct {
 
 	stream *memberStream
 	// run is nil, and epoch 0, if the batch has been adopted.
-	run     *run
-	epoch   uint64
-	takenAt time.Duration
+	run   *run
+	epoch uint64
 	charge
 }
 
@@ -118,11 +117,11 @@ func (m *Member) Take(most int) *Batch {
 			m.quarantine(st)
 			continue
 		}
-		b := &Batch{Kind: r.first.Kind, Shard: r.first.Shard, History: m.history, stream: st, run: r, epoch: r.first.Epoch, takenAt: now}
+		b := &Batch{Kind: r.first.Kind, Shard: r.first.Shard, History: m.history, stream: st, run: r, epoch: r.first.Epoch}
 		b.Entries = st.dequeue(min(most, len(st.queue)))
 		b.charge = charge{cost: costOf(b.Entries), window: r.seat}
 		b.Failures = r.failures()
-		st.busy = true
+		st.busy, st.takenAt = true, now
 		*st.lastFailure(b.Kind), st.replayFailure = nil, nil
 		m.inHand.add(b)
 		m.begun++
@@ -184,6 +183,12 @@ func (st *memberStream) noteHandled(kind api.Run_Kind, handled []*api.Entry) {
 	case kind == api.Run_EVENTS:
 		st.handled = max(st.handled, handled[len(handled)-1].Offset+1)
 	case kind == api.Run_PARKED:
-		st.replayed = append(st.replayed, handled[0].Offset)
+		st.noteReplayed(handled[0].Offset)
+	}
+}
+
+func (st *memberStream) noteReplayed(offset uint64) {
+	if !slices.Contains(st.replayed, offset) {
+		st.replayed = append(st.replayed, offset)
 	}
 }

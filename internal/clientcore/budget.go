@@ -78,7 +78,7 @@ func (m *Member) dropBehindSlowBatches(now time.Duration) (more bool) {
 	for _, b := range m.inHand.items {
 		switch st := b.stream; {
 		case len(st.queue) == 0 || !st.run.seat.isHalfFull():
-		case now-b.takenAt < timing.SlotPatience:
+		case now-st.takenAt < timing.SlotPatience:
 			more = true
 		default:
 			t := st.run.seat

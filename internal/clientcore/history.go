@@ -24,6 +24,36 @@ func (s *Session) Descends(history uint64) bool {
 	return history == 0 || slices.ContainsFunc(s.histories, func(h *api.History) bool { return h.Id == history })
 }
 
+// hasAllOf reports whether the session's history has every epoch that a version of some history's map has, with all
+// their committed records. That holds for its own, and after nothing but moves. A version of 0 is unknown.
+func (s *Session) hasAllOf(history, version uint64) bool {
+	later := s.histories[slices.IndexFunc(s.histories, func(h *api.History) bool { return h.Id == history })+1:]
+	if !s.Descends(history) || slices.ContainsFunc(later, func(h *api.History) bool { return !h.Moved }) {
+		return false
+	}
+	return len(later) == 0 || version != 0 && version <= later[0].ForkedAt
+}
+
+// versionWith returns a version of the map that has a shard's epoch, or 0 if the session knows of none.
+func (s *Session) versionWith(shard uint32, epoch uint64) uint64 {
+	if int(shard) >= len(s.shards) || epoch > s.shards[shard].epoch {
+		return 0
+	}
+	return max(s.version, s.shards[shard].version)
+}
+
+// followMove takes the member along into the session's new history, if that has all that the member has seen.
+// Otherwise it ends at its next answer. The session's routes must still be those of the history that it has left.
+func (m *Member) followMove() {
+	moves := m.s.hasAllOf(m.history, m.s.version)
+	for shard, epoch := range m.epochs {
+		moves = moves && m.s.hasAllOf(m.history, m.s.versionWith(shard, epoch))
+	}
+	if moves {
+		m.history = m.s.History()
+	}
+}
+
 func historyOf(histories []*api.History) uint64 {
 	if len(histories) == 0 {
 		return 0
@@ -49,7 +79,11 @@ func (s *Session) followHistory(r *api.Routes) {
 		return
 	}
 	s.world.Log.Warn("the cluster has been recovered or moved, and goes on as a new history", "history", fmt.Sprintf("%016x", historyOf(r.Histories)))
-	s.histories, s.version = r.Histories, 0
+	s.histories = r.Histories
+	for _, m := range s.groupMembers.items {
+		m.followMove()
+	}
+	s.version = 0
 	for _, n := range append(slices.Clone(s.nodes), &s.side.node) {
 		if n.link.joined() {
 			s.hangUp(n.link, ErrOtherHistory)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -31,7 +32,9 @@ type memberStream struct {
 	failure, replayFailure *failure
 	// busy is set while a batch is in hand, and ready while it is in Member.ready.
 	busy, ready bool
-	idle        int // sweeps
+	// takenAt is when that batch was taken.
+	takenAt time.Duration
+	idle    int // sweeps
 }
 
 // A run is as in api.Run.
@@ -95,6 +98,9 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 	case r.First:
 		st.endRun()
 		st.run = &run{seat: from, id: r.Id, first: r}
+		if st.busy {
+			st.run.tellRunning(m.s.world.Now() - st.takenAt)
+		}
 	case st.run == nil: // It has failed an earlier event, or has been idle for so long that it forgot the run.
 		st.run = &run{seat: from, id: r.Id, first: r, recalled: true}
 	}

@@ -175,3 +175,9 @@ func (r *run) stopWaiting() {
 		r.seat.flushIfDue()
 	}
 }
+
+// tellRunning is for a run that begins while its stream is in hand. A new writer would take that time for waiting.
+func (r *run) tellRunning(since time.Duration) {
+	r.seat.notes = append(r.seat.notes, &api.RunAck{Kind: api.RunAck_STARTED, Subject: r.id, RunningMs: uint64(since.Milliseconds())})
+	r.seat.flushIfDue()
+}

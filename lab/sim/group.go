@@ -122,7 +122,10 @@ type membership struct {
 type task struct {
 	*clientcore.Batch
 	receipt   *api.Receipt
+	takenAt   time.Duration
 	succeeded int
+	// why is the failure of the next event, if there is one.
+	why error
 }
 
 // NewConsumer returns a consumer that has yet to Start.
@@ -208,12 +211,10 @@ func (k *Consumer) takeOver(m *membership, term uint64) {
 	m.ref.Term = term
 	k.seat(m)
 	for _, t := range m.done {
-		if b := m.Adopt(t.receipt); b != nil {
-			m.Done(b, t.succeeded, nil)
-		}
+		m.AdoptDone(t.receipt, t.succeeded, t.why)
 	}
 	for _, t := range m.inHand {
-		if b := m.Adopt(t.receipt); b != nil {
+		if b := m.Adopt(t.receipt, k.client.cluster.Now()-t.takenAt); b != nil {
 			t.Batch = b
 		} else {
 			m.End(clientcore.ErrNoLease)
@@ -244,7 +245,7 @@ func (k *Consumer) work(m *membership) {
 		}
 		m.checker.Took(b.Kind, record.ShardID(b.Shard), b.Entries)
 		m.checker.Began(b.Kind, record.ShardID(b.Shard), b.Entries[0], b.Failures)
-		t := &task{Batch: b, receipt: b.Receipt()}
+		t := &task{Batch: b, receipt: m.Receipt(b), takenAt: k.client.cluster.Now()}
 		m.inHand = append(m.inHand, t)
 		var took time.Duration
 		took, t.succeeded = k.Handle(b)
@@ -278,23 +279,17 @@ func (k *Consumer) finish(m *membership, t *task, b *clientcore.Batch) {
 	}
 	m.inHand = slices.DeleteFunc(m.inHand, func(other *task) bool { return other == t })
 	m.keepReceipt(t)
-	why := errPoison
-	if k.RetryAfter > 0 {
-		why = &clientcore.RetryError{After: k.RetryAfter, Err: why}
+	if t.why = errPoison; k.RetryAfter > 0 {
+		t.why = &clientcore.RetryError{After: k.RetryAfter, Err: errPoison}
 	}
-	m.Done(t.Batch, t.succeeded, why)
+	m.Done(t.Batch, t.succeeded, t.why)
 	k.work(m)
 }
 
-// keepReceipt keeps the last of each stream, and those of parked events, up to a bound.
+// keepReceipt keeps the last of each stream, up to a bound.
 func (m *membership) keepReceipt(t *task) {
 	const most = 256
-	if t.succeeded == 0 {
-		return
-	}
-	m.done = slices.DeleteFunc(m.done, func(old *task) bool {
-		return t.Kind == api.Run_EVENTS && old.Kind == api.Run_EVENTS && old.receipt.Stream == t.receipt.Stream
-	})
+	m.done = slices.DeleteFunc(m.done, func(old *task) bool { return old.receipt.Stream == t.receipt.Stream })
 	m.done = append(m.done[max(len(m.done)-most, 0):], t)
 }
 

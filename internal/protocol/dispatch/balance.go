@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -88,14 +89,14 @@ func (s *Seat) reviewRoom() {
 }
 
 // noteState takes what a member says of the stream's run, other than its end.
-func (s *stream) noteState(kind api.RunAck_Kind) {
-	switch kind {
+func (s *stream) noteState(ack *api.RunAck) {
+	switch ack.Kind {
 	case api.RunAck_WAITING:
 		s.run.waits = true
 		s.wake()
 	case api.RunAck_STARTED:
 		s.run.waits = false
-		s.beganAt = s.d.groups.flushedAt
+		s.beganAt = s.d.groups.flushedAt - time.Duration(min(ack.RunningMs, math.MaxInt32))*time.Millisecond
 		s.stopMoving()
 	case api.RunAck_TRYING:
 		s.proceed()

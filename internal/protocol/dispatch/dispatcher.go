@@ -286,7 +286,7 @@ func (d *dispatcher) countLag() *api.GroupLag {
 	lag := &api.GroupLag{UnreadRecords: d.shard.recordsFrom(d.scanned), Gaps: d.gaps}
 	now := d.groups.TimeOfDay()
 	for b, s := range d.backlogs {
-		if b.Count > 0 {
+		if b.Count > 0 || s.retriesParked() {
 			d.addLag(lag, b, s, now)
 		}
 	}

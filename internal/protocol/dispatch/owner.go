@@ -229,7 +229,7 @@ func (d *dispatcher) noteHold(name string, m *member) {
 	}
 	if s := d.stream(name); s.holder == nil {
 		d.groups.Count(coverage.GroupHold)
-		s.holder = m
+		s.holder, s.beganAt = m, d.groups.flushedAt
 		s.wake()
 	}
 }

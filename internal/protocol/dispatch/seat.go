@@ -189,7 +189,7 @@ func (s *Seat) Acknowledge(acks []*api.RunAck) {
 			s.drain()
 		case api.RunAck_WAITING, api.RunAck_STARTED, api.RunAck_TRYING:
 			if st := s.runs[ack.Subject]; st != nil {
-				st.noteState(ack.Kind)
+				st.noteState(ack)
 			}
 		case api.RunAck_LEAVING:
 			s.leave()

@@ -149,7 +149,7 @@ func routesOf(m *shardmap.Map) *api.Routes {
 	routes := &api.Routes{KnowsHeaders: true, Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
 	routes.KnowsStandbys = m.ClusterVersion() >= api.ClusterVersion4
 	for _, h := range m.Histories {
-		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
+		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt, Moved: h.LastTerm != 0})
 	}
 	for _, member := range m.Members {
 		routes.Nodes = append(routes.Nodes, member.Addr)

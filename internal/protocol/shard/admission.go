@@ -173,8 +173,9 @@ func (s *shard) checkToken(w *write) verdict {
 const WritesStopped = "`tideline archive finish` has stopped all writes, until `tideline archive resume`"
 
 // checkFinish lets only the registry go on while the archive is finished, since no restore has that. See shardmap/finish.go.
+// A write that only confirms changes nothing, and no member could join a group without one.
 func (s *shard) checkFinish(w *write) verdict {
-	if s.set.host.Map.Finish.RefusesWrites() && w.op.Machine != registry.Definition {
+	if s.set.host.Map.Finish.RefusesWrites() && w.op.Machine != registry.Definition && !w.confirms() {
 		return verdict{code: api.Code_FULL, message: WritesStopped, then: sayStopped}
 	}
 	return admitted

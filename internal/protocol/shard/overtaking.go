@@ -37,12 +37,17 @@ type confirmer interface {
 	Confirms(w machine.Write) bool
 }
 
+func (w *write) confirms() bool {
+	m, ok := w.machine.(confirmer)
+	return ok && m.Confirms(w.Write)
+}
+
 // needsTarget reports whether the node must judge what w replaces, since its machine can't.
 func (w *write) needsTarget() bool { return w.op.Unrevised && w.MaxRevision != nil }
 
 // isOvertaken reports whether w's name may have changed since its client last saw the shard.
 func (s *shard) isOvertaken(w *write) bool {
-	if m, ok := w.machine.(confirmer); ok && m.Confirms(w.Write) {
+	if w.confirms() {
 		delete(s.targets, w.targetKey()) // So the name counts as changed just now.
 		return false
 	}

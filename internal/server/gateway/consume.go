@@ -40,9 +40,10 @@ var (
 // long as the caller is heard from, and tells the caller how long it may rely on that.
 type member struct {
 	*client.Member
-	ttl  time.Duration
-	term uint64
-	end  context.CancelCauseFunc
+	limits limits
+	ttl    time.Duration
+	term   uint64
+	end    context.CancelCauseFunc
 	// room has a token for each batch in batches, but for excess of them.
 	room chan struct{}
 
@@ -72,7 +73,7 @@ func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServ
 		if !t.seat(name, m) {
 			return m.finish(errResumed)
 		}
-		err = m.relay(ctx, int(cmp.Or(r.MaxEvents, defaultBatchEvents)), func(b *api.Batch) error {
+		err = m.relay(ctx, func(b *api.Batch) error {
 			b.Member, b.Node, b.Generation = memberAt(name, g.addr), g.addr, m.Generation()
 			b.Resumable = g.ClusterVersion() >= api.ClusterVersion4
 			return stream.Send(b)
@@ -119,20 +120,17 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 			end(errNoRoom)
 		}
 	})
-	slots := int(cmp.Or(r.MaxBatches, defaultBatches))
 	m := &member{
-		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), term: r.Resume.GetTerm(), end: end, mayWork: r.Resume != nil,
-		room: make(chan struct{}, slots), batches: map[uint64]*client.Batch{},
-	}
-	options := client.ConsumeOptions{
-		Start: start, ParkAfter: int(r.ParkAfter), Generation: r.Generation, Name: "caller", TTL: m.ttl,
-		BufferBytes: memberBufferBytes, MaxBytesInHand: int(min(r.MaxBytes, math.MaxInt/2)), Concurrency: slots,
+		limits: limits{batches: r.MaxBatches, events: r.MaxEvents, bytes: r.MaxBytes}, term: r.Resume.GetTerm(), end: end, mayWork: r.Resume != nil,
+		batches: map[uint64]*client.Batch{},
 	}
 	c = client.OnBehalfOf(c, request.Origin{Meter: meter})
 	if r.Resume != nil {
-		err = m.resume(ctx, c, r, options)
+		err = m.resume(ctx, c, r)
 	} else {
-		m.Member, err = c.Join(ctx, r.Group, *r.Streams, options)
+		o := client.WithMeta(m.configure(cmp.Or(duration(r.TtlMs), client.DefaultTTL)), m.limits.meta())
+		o.Start, o.ParkAfter, o.Generation = start, int(r.ParkAfter), r.Generation
+		m.Member, err = c.Join(ctx, r.Group, *r.Streams, o)
 	}
 	if err != nil {
 		return nil, err
@@ -141,8 +139,16 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 	return m, nil
 }
 
+// configure applies a TTL and the member's limits, and returns them as options.
+func (m *member) configure(ttl time.Duration) client.ConsumeOptions {
+	m.ttl, m.room = ttl, make(chan struct{}, cmp.Or(m.limits.batches, defaultBatches))
+	return client.ConsumeOptions{
+		Name: "caller", TTL: ttl, BufferBytes: memberBufferBytes, MaxBytesInHand: int(min(m.limits.bytes, math.MaxInt/2)), Concurrency: cap(m.room),
+	}
+}
+
 // relay sends batches until ctx or the member ends.
-func (m *member) relay(ctx context.Context, maxEvents int, send func(*api.Batch) error) error {
+func (m *member) relay(ctx context.Context, send func(*api.Batch) error) error {
 	var b *client.Batch
 	for id, next := m.term<<termShift+1, new(api.Batch); ; id++ {
 		if m.LeaseStatus().State == client.AtRisk {
@@ -156,7 +162,7 @@ func (m *member) relay(ctx context.Context, maxEvents int, send func(*api.Batch)
 		}
 		pulse, cancel := context.WithTimeout(ctx, min(api.ProgressInterval, m.ttl/4))
 		var err error
-		b, next, err = m.take(pulse, id, maxEvents)
+		b, next, err = m.take(pulse, id)
 		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
 			return err
 		}
@@ -175,13 +181,13 @@ func fromBatch(b *client.Batch, id uint64) *api.Batch {
 }
 
 // take waits for a batch, and returns it with its message. That is a pulse if there is none.
-func (m *member) take(ctx context.Context, id uint64, maxEvents int) (*client.Batch, *api.Batch, error) {
+func (m *member) take(ctx context.Context, id uint64) (*client.Batch, *api.Batch, error) {
 	select {
 	case m.room <- struct{}{}:
 	case <-ctx.Done():
 		return nil, new(api.Batch), ctx.Err()
 	}
-	b, err := m.Next(ctx, maxEvents)
+	b, err := m.Next(ctx, int(cmp.Or(m.limits.events, defaultBatchEvents)))
 	if err != nil {
 		<-m.room
 		return nil, new(api.Batch), err
@@ -209,7 +215,7 @@ func (m *member) leave() <-chan struct{} {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_ = m.Leave(context.Background()) // If that fails, the lease expires.
+		_ = client.LeaveUnlessResumed(context.Background(), m.Member) // If that fails, the lease expires or is another node's.
 	}()
 	return ended
 }
@@ -278,7 +284,7 @@ func (g *Gateway) Acknowledge(ctx context.Context, r *api.AcknowledgeRequest) (*
 		if lease.State == client.Ended {
 			return nil, errNoMember
 		}
-		return &api.AcknowledgeResponse{ValidMs: uint32(max(time.Until(lease.Until).Milliseconds(), 0))}, nil
+		return &api.AcknowledgeResponse{ValidMs: uint32(max(min(time.Until(lease.Until), m.ttl).Milliseconds(), 0))}, nil
 	})
 }
 

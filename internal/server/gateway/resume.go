@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 const (
@@ -16,22 +20,53 @@ const (
 	maxTerm = 1<<(64-termShift) - 1
 	// maxReceiptBytes bounds the receipts of the acknowledged batches in one call, which take more memory once they are decoded.
 	maxReceiptBytes = 1 << 20
+	// maxInHand bounds the others. It is more than a member may have, since each Acknowledge whose answer was lost has made room for more.
+	maxInHand = 2 * maxBatches
 )
 
 var errCannotResume = status.Error(codes.Unavailable, "this node can't resume a member until it knows that the cluster is at version 4")
 
-// resume takes a member over from the node that had its last call, with the batches that its caller has in hand.
-func (m *member) resume(ctx context.Context, c *client.Client, r *api.ConsumeRequest, options client.ConsumeOptions) error {
-	if len(r.Resume.InHand) > 2*cap(m.room) { // An Acknowledge whose answer was lost has made room for as many again.
-		return badRequest("resume has more batches in hand than max_batches allows")
+// limits are those that a member's caller has given, or 0. Its registration has them, so that it keeps them when it is resumed.
+type limits struct {
+	batches, events uint32
+	bytes           uint64
+}
+
+func (l limits) meta() map[string]string {
+	meta := map[string]string{}
+	for key, n := range map[string]uint64{"max_batches": uint64(l.batches), "max_events": uint64(l.events), "max_bytes": l.bytes} {
+		if n > 0 {
+			meta[key] = strconv.FormatUint(n, 10)
+		}
 	}
+	return meta
+}
+
+// or takes those that l lacks from a registration, which anyone who may write to the group can change.
+func (l limits) or(meta map[string]string) limits {
+	item := func(key string, most uint64) uint64 {
+		n, _ := strconv.ParseUint(meta[key], 10, 64) // What is missing is 0.
+		return min(n, most)
+	}
+	return limits{
+		batches: cmp.Or(l.batches, uint32(item("max_batches", maxBatches))),
+		events:  cmp.Or(l.events, uint32(item("max_events", api.MaxBatchEvents))),
+		bytes:   cmp.Or(l.bytes, item("max_bytes", math.MaxUint64)),
+	}
+}
+
+// resume takes a member over from the node that had its last call, with the batches that its caller has in hand.
+func (m *member) resume(ctx context.Context, c *client.Client, r *api.ConsumeRequest) error {
 	resumption, err := toResumption(r)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestTimeout)
 	defer cancel()
-	resumed, batches, err := client.ResumeMember(ctx, c, resumption, options)
+	resumed, batches, err := client.ResumeMember(ctx, c, resumption, func(joined client.Instance) client.ConsumeOptions {
+		m.limits = m.limits.or(joined.Meta)
+		return m.configure(joined.TTL)
+	})
 	if err != nil {
 		return err
 	}
@@ -50,12 +85,14 @@ func (m *member) resume(ctx context.Context, c *client.Client, r *api.ConsumeReq
 func toResumption(r *api.ConsumeRequest) (client.Resumption, error) {
 	member, _ := splitMember(r.Resume.Member)
 	name, ofGroup := strings.CutPrefix(member, r.Group+"#")
-	resumption := client.Resumption{Group: r.Group, Streams: *r.Streams, Name: name, Term: r.Resume.Term}
+	resumption := client.Resumption{Group: r.Group, Streams: *r.Streams, Name: name, Generation: r.Generation, Term: r.Resume.Term}
 	switch {
 	case !ofGroup:
 		return resumption, badRequest("resume names no member of this group: give the member of its last batch")
 	case r.Resume.Term > maxTerm:
 		return resumption, status.Error(codes.NotFound, "the member has been resumed too often: join anew")
+	case len(r.Resume.InHand) > maxInHand:
+		return resumption, status.Error(codes.NotFound, "the member has too many batches in hand to be resumed: join anew")
 	}
 	for _, encoded := range r.Resume.InHand {
 		receipt, err := decodeReceipt(encoded)
@@ -74,13 +111,17 @@ func toResumption(r *api.ConsumeRequest) (client.Resumption, error) {
 		if err != nil {
 			return resumption, err
 		}
-		resumption.Done = append(resumption.Done, client.DoneBatch{Receipt: receipt, Handled: int(done.Handled)})
+		batch := client.DoneBatch{Receipt: receipt, Handled: int(done.Handled)}
+		if f := done.Failure; f != nil && !f.Interrupted {
+			batch.Failure = failureOf(f)
+		}
+		resumption.Done = append(resumption.Done, batch)
 	}
 	return resumption, nil
 }
 
 func decodeReceipt(encoded []byte) (*api.Receipt, error) {
-	const longest = 2*api.MaxNameBytes + 10*api.MaxBatchEvents
+	const longest = 2*api.MaxNameBytes + 10*(api.MaxBatchEvents+clientcore.MaxReceiptReplays)
 	receipt := new(api.Receipt)
 	if len(encoded) > longest || receipt.UnmarshalVT(encoded) != nil || len(receipt.Steps) == 0 {
 		return nil, badRequest("resume has a receipt that is no batch's: give each as it came")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -108,4 +109,50 @@ func TestAFailingEventCountsItsWholeWaitButWantsNoSlot(t *testing.T) {
 	s.producer.Append(job(0), "poison").Must()
 	s.Run(10 * time.Second)
 	s.expectSplit(0, 0, 0, 10)
+}
+
+func TestARetryThatIsDueWaitsForASlot(t *testing.T) {
+	s := beginOneMember(t, 1, 0)
+	s.members[0].Handle, s.members[0].RetryAfter = failsOnPoison, 5*time.Second
+	s.appendToAll("poison")
+	s.Run(time.Second)
+	s.members[0].Leave()
+	s.Run(time.Second)
+	s.expectSplit(0, 0, 0, 2)
+	s.Run(4 * time.Second)
+	s.expectSplit(0, jobStreams, 0, 6)
+}
+
+func TestAParkedEventThatIsRetriedWaitsAndRuns(t *testing.T) {
+	s := beginFailures(t, sim.Config{}, 1)
+	s.offer("bad", 0)
+	s.k.Leave()
+	s.retryParked(0)
+	s.expectSplit(0, 1, 0, 0)
+	s.k.Handle = takes(time.Minute)
+	s.k.Start()
+	s.Run(5 * time.Second)
+	s.expectSplit(1, 0, 5, 0)
+}
+
+func TestTheSecondAttemptAtALongTaskDoesNotWait(t *testing.T) {
+	s := beginOneMember(t, 1, 0)
+	s.members[0].Handle = func(b *clientcore.Batch) (time.Duration, int) {
+		return time.Duration(b.Failures) * time.Minute, int(b.Failures)
+	}
+	s.producer.Append(job(0), "task").Must()
+	s.Run(20 * time.Second)
+	s.expectSplit(1, 0, 20, 0)
+}
+
+func TestALongTasksTimeOutlivesItsWriterAndItsGateway(t *testing.T) {
+	s := beginOneMember(t, 1, time.Minute)
+	s.producer.Append(job(0), "task", "signal").Must()
+	s.Run(10 * time.Second)
+	s.Writer(0).Crash()
+	s.Run(10 * time.Second)
+	s.expectSplit(1, 0, 20, 0)
+	s.members[0].Resume()
+	s.Run(10 * time.Second)
+	s.expectSplit(1, 0, 30, 0)
 }

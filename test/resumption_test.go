@@ -1,0 +1,75 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// resuming returns the least request that resumes a batch's member.
+func resuming(b *api.Batch, resume *api.ConsumeRequest_Resume) *api.ConsumeRequest {
+	resume.Member = b.Member
+	return &api.ConsumeRequest{Group: "g", Streams: new("s"), Generation: b.Generation, Resume: resume}
+}
+
+func (m *memberCall) acknowledge(r *api.AcknowledgeRequest) *api.AcknowledgeResponse {
+	m.t.Helper()
+	r.Member = m.first.Member
+	answer, err := m.node.Acknowledge(deadline(m.t), r)
+	check(m.t, err)
+	return answer
+}
+
+func TestAResumedMemberKeepsAllThatItJoinedWith(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, localcluster.Config{Shards: 1}), deadline(t)
+	old, err := callConsume(ctx, t, c.addrs[0], &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 600_000, MaxEvents: 1})
+	check(t, err)
+	old.acknowledge(new(api.AcknowledgeRequest))
+	request := resuming(old.first, &api.ConsumeRequest_Resume{Term: 1})
+	request.TtlMs = 1000
+	resumed, err := callConsume(ctx, t, c.addrs[1], request)
+	check(t, err)
+	if valid := resumed.acknowledge(new(api.AcknowledgeRequest)).ValidMs; valid < 300_000 {
+		t.Errorf("its batches are its own for %d ms", valid)
+	}
+	time.Sleep(1500 * time.Millisecond)
+	resumed.acknowledge(new(api.AcknowledgeRequest))
+	check(t, errOf(c.ownClient().Append(ctx, "s", []byte("one"), []byte("two"))))
+	if b := resumed.next(); len(b.Events) != 1 {
+		t.Errorf("a batch has %d events", len(b.Events))
+	}
+}
+
+func TestAReceiptFromBeforeAResetSkipsNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, localcluster.Config{Shards: 1}), deadline(t)
+	c.run("append", "s", "one")
+	join := &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 600_000}
+	before, err := callConsume(ctx, t, c.addrs[0], join)
+	check(t, err)
+	old := before.next()
+	before.acknowledge(&api.AcknowledgeRequest{Ids: []uint64{old.Id}, Leave: true})
+	c.run("group", "reset", "g", "--from", "oldest")
+
+	after, err := callConsume(ctx, t, c.addrs[0], join)
+	check(t, err)
+	after.acknowledge(new(api.AcknowledgeRequest))
+	resumed, err := callConsume(ctx, t, c.addrs[1], resuming(after.first, &api.ConsumeRequest_Resume{
+		Term: 1, Acknowledged: []*api.ConsumeRequest_Acknowledged{{Receipt: old.Receipt, Handled: 1}},
+	}))
+	check(t, err)
+	c.run("append", "s", "two")
+	if e := resumed.next().Events[0]; string(e.Data) != "one" {
+		t.Errorf("the group began with %q", e.Data)
+	}
+	_, err = callConsume(ctx, t, c.addrs[2], resuming(after.first, &api.ConsumeRequest_Resume{Term: 2, InHand: [][]byte{old.Receipt}}))
+	if status.Code(err) != codes.NotFound {
+		t.Errorf("with another member's batch in hand, it got %v", err)
+	}
+}
