@@ -8930,7 +8930,7 @@ type ConsumeRequest_Acknowledged struct {
 	// So many of its events were handled.
 	Handled uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
 	// As you reported it, if the next event failed. Without it, that failure may go uncounted, with its delay.
-	Failure       *AcknowledgeRequest_Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure       *AcknowledgeRequest_Failure `protobuf:"bytes,3,opt,name=failure,proto3,oneof" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9676,7 +9676,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
-	"\fGroupChanged\"\xbb\x05\n" +
+	"\fGroupChanged\"\xcc\x05\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
@@ -9700,11 +9700,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
 	"\ain_hand\x18\x03 \x03(\fR\x06inHand\x12L\n" +
-	"\facknowledged\x18\x04 \x03(\v2(.tideline.v1.ConsumeRequest.AcknowledgedR\facknowledged\x1a\x85\x01\n" +
+	"\facknowledged\x18\x04 \x03(\v2(.tideline.v1.ConsumeRequest.AcknowledgedR\facknowledged\x1a\x96\x01\n" +
 	"\fAcknowledged\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
-	"\ahandled\x18\x02 \x01(\rR\ahandled\x12A\n" +
-	"\afailure\x18\x03 \x01(\v2'.tideline.v1.AcknowledgeRequest.FailureR\afailureB\n" +
+	"\ahandled\x18\x02 \x01(\rR\ahandled\x12F\n" +
+	"\afailure\x18\x03 \x01(\v2'.tideline.v1.AcknowledgeRequest.FailureH\x00R\afailure\x88\x01\x01B\n" +
+	"\n" +
+	"\b_failureB\n" +
 	"\n" +
 	"\b_streams\"\x82\x02\n" +
 	"\x05Batch\x12\x16\n" +
@@ -10368,6 +10370,7 @@ func file_api_tideline_proto_init() {
 		(*SetNamespaceRequest_Forever)(nil),
 	}
 	file_api_tideline_proto_msgTypes[100].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[107].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

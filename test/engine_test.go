@@ -31,6 +31,14 @@ type engines struct {
 	ended     int
 }
 
+func buildEngine(t *testing.T) (program string) {
+	program = filepath.Join(t.TempDir(), "engine")
+	if output, err := exec.Command("go", "build", "-o", program, "../examples/go/engine").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return program
+}
+
 func newEngines(c cluster, program string) *engines {
 	f := &engines{cluster: c, program: program, own: c.ownClient(), histories: map[string][]string{}}
 	var err error
@@ -112,10 +120,7 @@ func (f *engines) follow(run, event string) {
 
 func TestTheExampleEngineFinishesEveryRunThroughFaultsARedeployAndARestore(t *testing.T) {
 	t.Parallel()
-	program, file := filepath.Join(t.TempDir(), "engine"), filepath.Join(t.TempDir(), "backup")
-	if output, err := exec.Command("go", "build", "-o", program, "../examples/go/engine").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	program, file := buildEngine(t), filepath.Join(t.TempDir(), "backup")
 	f := newEngines(startCluster(t, localcluster.Config{}), program)
 	redeploy := func() {
 		f.join()
@@ -146,5 +151,18 @@ func TestTheExampleEngineFinishesEveryRunThroughFaultsARedeployAndARestore(t *te
 	restored.untilEnded(begun + each)
 	if left := target.run("timer", "list"); len(left) > 0 {
 		t.Errorf("%d timers are left, such as one of %s", len(left), left[0].Stream)
+	}
+}
+
+func TestTheExampleEngineFailsARunWhoseStartIsGone(t *testing.T) {
+	t.Parallel()
+	f := newEngines(startCluster(t, localcluster.Config{}), buildEngine(t))
+	check(t, errOf(f.own.Append(deadline(t), "runs/17", []byte("waited")))) // All that retention has left.
+	f.join()
+	for {
+		e, err := f.watcher.Next(deadline(t))
+		if check(t, err); string(e.Data) == "failed" {
+			return
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // GroupPrefixes has those of the streams that a backup's groups consume. A page says how far events are removed
@@ -71,4 +72,47 @@ func (c *Contents) wholeFrom(shard uint32, group string) uint64 {
 		return max(c.shards[shard].keptFrom, c.thinnedUnder[prefixInShard{prefix, shard}])
 	}
 	return max(c.shards[shard].keptFrom, c.shards[shard].thinnedBelow)
+}
+
+// An owed is some events of one stream that a group has yet to handle: a backlog, or a parked one.
+// Other streams' removals say nothing of them, so a restore counts those that it finds.
+type owed struct {
+	progress         *api.BackupPart_State
+	from, end, count uint64
+}
+
+// followOwed notes what a group's progress in a shard is owed from before the backup is whole.
+func (r *restoring) followOwed(entry *api.BackupPart_State) {
+	p, err := groups.ProgressIn(entry)
+	if err != nil {
+		return // Its import is refused.
+	}
+	s, wholeFrom := &r.shards[entry.Shard], r.contents.wholeFrom(entry.Shard, entry.Name)
+	add := func(stream string, from, end record.Offset, count uint64) {
+		if stream != groups.NoticeStream && uint64(from) < wholeFrom {
+			s.owed[stream] = append(s.owed[stream], owed{entry, uint64(from), uint64(end), max(count, 1)})
+			s.unfound[entry] += max(count, 1)
+		}
+	}
+	for stream, b := range p.Backlogs {
+		add(stream, b.From, b.End, b.Count)
+	}
+	for key := range p.Parked {
+		add(key.Stream, key.Offset, key.Offset+1, 1)
+	}
+}
+
+// findOwed takes an event that is being restored.
+func (s *restoringShard) findOwed(e *api.Event) {
+	for i := range s.owed[e.Stream] {
+		if o := &s.owed[e.Stream][i]; o.from <= e.Offset && e.Offset < o.end && o.count > 0 {
+			o.count--
+			s.unfound[o.progress]--
+		}
+	}
+}
+
+// lacksOwed reports whether the backup may lack an event of a progress's backlogs, or a parked one. All events must have been sent.
+func (r *restoring) lacksOwed(progress *api.BackupPart_State) bool {
+	return r.shards[progress.Shard].unfound[progress] > 0
 }

@@ -31,6 +31,9 @@ type restoringShard struct {
 	losses []uint64
 	// heads follow the last that they have passed.
 	heads *headBatch
+	// owed is by stream, and unfound has the sum of its counts for each group's progress.
+	owed    map[string][]owed
+	unfound map[*api.BackupPart_State]uint64
 }
 
 // reach moves the places at or before an old offset.
@@ -79,6 +82,12 @@ func (r *restoring) followPlaces() {
 		for _, heir := range r.heirsOf(uint32(i)) {
 			s.ends = append(s.ends, r.ends[heir])
 		}
+		s.owed, s.unfound = map[string][]owed{}, map[*api.BackupPart_State]uint64{}
+	}
+	for _, state := range r.contents.States {
+		if state.Machine == groups.Ledgers.Name {
+			r.followOwed(state)
+		}
 	}
 }
 
@@ -99,6 +108,7 @@ func (r *restoring) sending(old uint32, e *api.Event) (next *uint64) {
 	if s.moved[e.Offset] != nil {
 		s.occupied[record.Offset(e.Offset)] = true
 	}
+	s.findOwed(e)
 	r.pass(s, shard, next)
 	for _, g := range r.regroupings {
 		g.sending(old, e, shard, next)
@@ -166,12 +176,14 @@ func (r *restoring) moveState(old *api.BackupPart_State) *api.BackupPart_State {
 	if r.reshards() {
 		entry.Shard = r.cluster.ShardOf(entry.Name)
 	}
-	for _, p := range entry.Places {
+	for i, p := range entry.Places {
 		shard := p.Shard
 		if r.reshards() {
 			shard = entry.Shard
 		}
-		p.Overtaken = r.isOvertaken(p, groupOf(entry))
+		if p.Overtaken = r.isOvertaken(p, groupOf(entry)); entry.Machine == groups.Ledgers.Name {
+			p.Overtaken = i == 0 && (p.Overtaken || r.lacksOwed(old)) // The first is its Next.
+		}
 		p.Next = r.offsetIn(shard, p)
 		p.Shard = shard
 	}

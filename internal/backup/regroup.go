@@ -19,8 +19,12 @@ type regrouping struct {
 	definition  *api.BackupPart_State
 	identity    groups.Identity
 	notBeforeMs int64
-	old         []*groups.Progress
-	shards      []regroupedShard
+	// hasStart is false if it starts at the oldest event.
+	hasStart bool
+	old      []*groups.Progress
+	shards   []regroupedShard
+	// entries has the progress that is in old, as the backup has it.
+	entries []*api.BackupPart_State
 	// overtaken is set if the backup lacks events of the group's, and untold if no member has heard of a gap that it has counted.
 	overtaken, untold bool
 }
@@ -56,7 +60,7 @@ func (r *restoring) followGroups() error {
 		case entry.Machine == groups.Ledgers.Name && g != nil:
 			var p *groups.Progress
 			if p, err = groups.ProgressIn(entry); err == nil && p.Generation == g.identity.Generation {
-				g.old[entry.Shard] = p
+				g.old[entry.Shard], g.entries = p, append(g.entries, entry)
 			}
 		}
 		if err != nil {
@@ -65,17 +69,11 @@ func (r *restoring) followGroups() error {
 	}
 	for _, g := range r.regroupings {
 		for shard, p := range g.old {
-			wholeFrom := record.Offset(r.contents.wholeFrom(uint32(shard), g.definition.Name))
-			g.overtaken = g.overtaken || p.Next < wholeFrom
-			for _, b := range p.Backlogs {
-				g.overtaken = g.overtaken || b.From < wholeFrom
+			if hasBegun := p.Generation != 0 || g.hasStart; hasBegun && uint64(p.Next) < r.contents.wholeFrom(uint32(shard), g.definition.Name) {
+				g.overtaken = true
 			}
 			for key := range p.Parked {
-				if key.Stream == groups.NoticeStream {
-					g.untold = true
-				} else if key.Offset < wholeFrom {
-					g.overtaken = true
-				}
+				g.untold = g.untold || key.Stream == groups.NoticeStream
 			}
 		}
 	}
@@ -88,6 +86,7 @@ func (r *restoring) newRegrouping(entry *api.BackupPart_State) (*regrouping, err
 	g := &regrouping{
 		identity:    groups.Identity{Generation: d.Generation, Streams: d.Streams},
 		notBeforeMs: d.NotBeforeMs,
+		hasStart:    len(entry.Places) > 0,
 		shards:      make([]regroupedShard, r.cluster.Shards),
 	}
 	for _, shard := range r.contents.shards {
@@ -186,6 +185,7 @@ func (r *restoring) movedStates() (entries []*api.BackupPart_State) {
 		entries = append(entries, g.definition)
 	}
 	for _, g := range r.regroupings {
+		g.overtaken = g.overtaken || slices.ContainsFunc(g.entries, r.lacksOwed)
 		entries = append(entries, g.progress(r.ends)...)
 	}
 	for _, old := range r.contents.States {

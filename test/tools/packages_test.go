@@ -148,6 +148,7 @@ func TestPackages(t *testing.T) {
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
 		t.Run("node/watch beside an upload", func(t *testing.T) { checkWatchBesideAnUpload(t, dirs["node"]) })
+		t.Run("python/the manual's timer", func(t *testing.T) { checkManualsTimer(t, dirs["python"]) })
 		t.Run("workers from git", func(t *testing.T) {
 			checkWorkers(t, install(t, repo, func(l language) string { return l.fromGit }))
 		})

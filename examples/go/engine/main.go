@@ -3,6 +3,7 @@
 // A run is a stream under runs/, which is both its queue and its history. It begins with the event "started".
 // The engine fetches, builds and tests, and then waits for someone to append the signal "approved" or "rejected".
 // If nobody has by the time that a timer fires, the run goes ahead. It ends as "done", "abandoned" or "failed".
+// It fails too if its first events age out, so the retention must be longer than any run.
 package main
 
 import (
@@ -75,6 +76,11 @@ func (e engine) advance(ctx context.Context, woken client.Event) error {
 		switch next := history(page.Events).next(); {
 		case next == "":
 			return nil
+		case next == "started":
+			if woken.Type != client.StreamDeleted {
+				log.Printf("%s has an event, and no start: it has yet to begin, or retention or a deletion has removed it", woken.Name)
+			}
+			return nil
 		case next == waited:
 			// The time follows from the history, so setting it again changes nothing.
 			due := history(page.Events).find("tested").Time.Add(e.wait)
@@ -146,10 +152,16 @@ func (h history) find(payloads ...string) *client.Event {
 	return nil
 }
 
-// next returns the event that the run needs next, or "" if it has not begun or is over. A signal may come at any time, and the first counts.
+// next returns the event that the run needs next, or "" if it is over. A signal may come at any time, and the first counts.
 func (h history) next() string {
-	if h.find("started") == nil || h.find("done", "abandoned", "failed") != nil {
+	switch {
+	case h.find("done", "abandoned", "failed") != nil:
 		return ""
+	case h.find("started") != nil:
+	case h.find(steps...) != nil || h.find(waited) != nil: // It has outlasted the retention, which may have taken a signal too.
+		return "failed"
+	default:
+		return "started"
 	}
 	verdict := h.find("approved", "rejected", waited)
 	if verdict != nil && string(verdict.Data) == "rejected" {

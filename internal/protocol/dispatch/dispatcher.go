@@ -31,6 +31,8 @@ type dispatcher struct {
 	feed    *watch.Subscription
 	inbox   []*api.Response
 	scanned record.Offset
+	// removedBefore is what was gone when the group began at the oldest event, which is no gap. It is nil if an earlier writer saw to that.
+	removedBefore *record.Removal
 	// feedGap is the number of the last gap that the feed has met.
 	feedGap uint64
 	// fed is set while it is in Groups.fed, and restless if it is then to wake all its streams.
@@ -78,6 +80,8 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{inherited: p.Roster, asked: map[*member]*Seat{}},
 	}
 	d.gaps, d.committedGaps, d.recapped = p.Gaps, p.Gaps, map[string]record.Offset{}
+	d.removedBefore = s.removedBefore[g.name]
+	delete(s.removedBefore, g.name)
 	if s.byGroup == nil {
 		s.byGroup = map[string]*dispatcher{}
 	}
@@ -97,7 +101,11 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 
 func (d *dispatcher) subscribe() {
 	g := d.group.definition
-	d.feed = d.shard.hub.Subscribe(d, access.Tenant(g.Tenant), 0, record.Filter{Class: record.Streams, Name: g.Streams}, new(uint64(d.scanned)), feedCredit)
+	d.feed = d.shard.hub.Add(d, access.Tenant(g.Tenant), 0, record.Filter{Class: record.Streams, Name: g.Streams}, feedCredit)
+	if d.removedBefore != nil {
+		d.feed.Excuse(d.removedBefore)
+	}
+	d.feed.Start(new(uint64(d.scanned)))
 	d.feed.Unbatch()
 	d.pausedWith = 0
 }
@@ -226,6 +234,9 @@ func (d *dispatcher) sweep(now time.Duration) {
 		d.schedule()
 	}
 	d.catchUp()
+	if d.scanned >= d.shard.log.Applied() {
+		d.removedBefore = nil // It has a copy of all trims.
+	}
 	d.sweepResting(now)
 	if horizon := min(d.shard.log.Horizon(), d.scanned); horizon > d.horizon {
 		d.loadExpired()

@@ -164,6 +164,18 @@ func (s *Subscription) resyncPast(missed record.Offset) {
 	s.resync(max(missed, min(s.hub.log.Start(s.filter), s.hub.log.Applied())))
 }
 
+// Removed returns what a resync would cover now: all that the shard's disks may have purged.
+func Removed(log Log) *record.Removal {
+	removed := *log.Hidden()
+	removed.Purged = log.Purged()
+	return &removed
+}
+
+// Excuse has a subscription of several streams pass what Removed has returned, without a resync. It must come before Start.
+func (s *Subscription) Excuse(removed *record.Removal) {
+	s.excused, s.resyncedAt, s.purgedAtResync = removed, history.Unbounded, removed.Purged
+}
+
 // excuseRemoved notes what a resync that goes on at next covers. That is no trim which has yet to be purged, since
 // the subscriber may get some of its events and then miss the rest. But a peer may purge by a newer map than
 // this node has. So a second resync in one place covers every trim until the next event, or there would be no end of them.

@@ -65,6 +65,8 @@ type consumedShard struct {
 type fate struct {
 	handled, counted, parked, excused bool
 	failures                          uint32
+	// beforeStart says that it was gone when the group began at the oldest retained event. It is then excused too.
+	beforeStart bool
 	// by is the last member that handled it.
 	by *Member
 	tries
@@ -115,6 +117,13 @@ func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
 	}
 	c.current[groupShard{g.definition.Name, e.shard}], s.scanned, s.backlogs = g, start, map[string]groups.Backlog{}
 	s.notices = map[record.Offset]bool{}
+	if len(starts) == 0 {
+		for _, old := range c.scan(g, e.shard).open {
+			if c.isGone(old) {
+				g.fate(old).excused, g.fate(old).beforeStart = true, true
+			}
+		}
+	}
 }
 
 // scan returns a group's shard, with all of its committed events.
@@ -183,7 +192,7 @@ func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
 
 func (c *consumption) passed(at *entry, g *generation, e *entry) {
 	switch f := g.fate(e); {
-	case f.counted:
+	case f.counted, f.beforeStart:
 	case c.isGone(e) && g.shards[e.shard].gaps > 0:
 		g.shards[e.shard].skipped = append(g.shards[e.shard].skipped, e)
 	case f.handled:

@@ -104,3 +104,26 @@ func TestAMemberHearsOfADeletionBeforeTheStreamsNextEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestANewGroupHasNoGapForWhatWasGoneBeforeIt(t *testing.T) {
+	for name, remove := range map[string]func(*story){
+		"deletion": func(s *story) { s.client.Delete("jobs/old/a", nil).Must() },
+		"retention": func(s *story) {
+			s.SetNamespace(&api.SetNamespaceRequest{Prefix: "jobs/old/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 1000}, Confirm: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &groupStory{story: begin(t, sim.Config{})}
+			s.producer = s.client
+			s.client.Append(job(0), "kept").Must()
+			end := record.Offset(s.client.Append("jobs/old/a", "gone").Must().Response.Offset + 1)
+			remove(s.story)
+			s.untilPurged("jobs/old/a", end)
+			s.group = s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "workers", Streams: "jobs/"})
+			k := s.join()
+			s.untilHandled(5*time.Second, "kept", 1)
+			s.AwaitConsumed(s.group)
+			s.expect(k.Gaps == 0, "its member was told of %d gaps", k.Gaps)
+		})
+	}
+}
