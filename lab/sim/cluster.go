@@ -76,6 +76,9 @@ type Config struct {
 	// because its costs are guesses: set it to compare a rule of health with its control
 	// (journal/sweep.md).
 	FiniteCPU bool
+	// StoreCosts also charges a finite CPU for each part of a proposal, and for decoding maps and Raft's entries.
+	// Set it where there are hundreds of shards (journal/bugs/zone-return-livelocked-the-epoch-store.md).
+	StoreCosts bool
 	// LinkRate, if set, is the bytes a second that each node's link carries each way: see wire.go.
 	LinkRate int
 	// PacketRate, if set, is the packets a second that each node may receive: see packets.go.

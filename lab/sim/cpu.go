@@ -74,6 +74,31 @@ func receiveCost(e *peer.Envelope) time.Duration {
 	return sendCost(e) + forwarded + time.Duration(records)*recordCost + time.Duration(steps)*stepCost
 }
 
+// What a real node spends on the epoch store's work, which grows with the shards. See Config.StoreCosts.
+const (
+	// partCost is that of one close, plan or report in a proposal or a handover, to the sender and again to the receiver.
+	partCost = 10 * time.Microsecond
+	// decodedByteCost is that of a byte of a map or of Raft's entries.
+	decodedByteCost = 60 * time.Nanosecond
+)
+
+func (c *Cluster) storeCost(e *peer.Envelope) time.Duration {
+	if !c.config.StoreCosts {
+		return 0
+	}
+	parts, bytes := len(e.Handovers), len(e.Map)
+	for _, p := range e.Proposals {
+		parts += len(p.Command.Closes) + len(p.Command.Plans) + len(p.Command.Progress)
+	}
+	for _, m := range e.Raft {
+		bytes += len(m)
+	}
+	if e.RaftStatus != nil {
+		parts, bytes = parts+len(e.RaftStatus.Handovers), bytes+len(e.RaftStatus.Map)
+	}
+	return time.Duration(parts)*partCost + time.Duration(bytes)*decodedByteCost
+}
+
 // A class is one of a cpu's queues. A turn serves them in this order, as the server's does.
 type class int
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -38,9 +39,14 @@ func (c *Cluster) unsettled(mayBeAway func(shard int) bool) error {
 	if err := c.exposed(mayBeAway); err != nil {
 		return err
 	}
+	statuses := map[*Node]*api.NodeStatus{}
 	for id, s := range c.newest.Shards {
 		open := s.Open()
-		if !c.NodeOf(open.Writer().Node).Status().Shards[id].Serving {
+		writer := c.NodeOf(open.Writer().Node)
+		if statuses[writer] == nil {
+			statuses[writer] = writer.Status()
+		}
+		if !statuses[writer].Shards[id].Serving {
 			return fmt.Errorf("shard %d is not served", id)
 		}
 		if mayBeAway(id) {

@@ -16,7 +16,7 @@ import (
 )
 
 // maxNodes bounds the machines of a simulation.
-const maxNodes = 16
+const maxNodes = 24
 
 // A Node is one machine: an address and a disk, and at times a process.
 type Node struct {

@@ -49,9 +49,8 @@ type Detector struct {
 	// listed has the states of the members of the map listedIn, in its order.
 	listed   []*state
 	listedIn *shardmap.Map
-	// partners has those of each node that has been asked about, in the map partnersIn.
-	partners   map[shardmap.NodeID]map[shardmap.NodeID]bool
-	partnersIn *shardmap.Map
+
+	partnerships partnerships
 
 	clock, lastBeat, lossesAt time.Duration
 	// lastTick, watchedAt and awakeSince are on the host's clock.
@@ -345,19 +344,6 @@ func (d *Detector) accusers(id shardmap.NodeID) int {
 // it should send heartbeats at the full rate.
 func (d *Detector) beatsFast(s *state) bool {
 	return s.farAt == 0 || d.clock-s.farAt > 2*max(d.timeout, health.OneLate*d.Suspicion)
-}
-
-// isPartner reports whether a node has shards in common with this one.
-func (d *Detector) isPartner(id shardmap.NodeID) bool { return d.partnersOf(d.host.ID())[id] }
-
-func (d *Detector) partnersOf(id shardmap.NodeID) map[shardmap.NodeID]bool {
-	if d.partnersIn != d.host.Map {
-		d.partners, d.partnersIn = map[shardmap.NodeID]map[shardmap.NodeID]bool{}, d.host.Map
-	}
-	if d.partners[id] == nil {
-		d.partners[id] = d.host.Map.Partners(id)
-	}
-	return d.partners[id]
 }
 
 // Timeout returns how late a near node may now be. It grows with the cluster's delays.

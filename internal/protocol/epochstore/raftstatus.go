@@ -26,8 +26,8 @@ type answer struct {
 // ask sends the questions that the node's stage calls for.
 func (s *Store) ask() {
 	var addrs []string
-	m := s.host.Map
-	adrift := s.raft == nil || s.host.Now()-s.availableAt > timing.RaftStatusMemory
+	m, now := s.host.Map, s.host.Now()
+	adrift := s.raft == nil || now-s.availableAt > timing.RaftStatusMemory
 	if adrift {
 		addrs = s.Join
 	}
@@ -40,12 +40,22 @@ func (s *Store) ask() {
 		}
 		addrs = append(addrs, s.host.From.Addr) // A node that has moved is not among them.
 	}
+	// Every member would answer with its whole map. Those of the voters are enough, since the restart check goes by them.
+	mayGetMap := now >= s.nextMapAt
+	if m != nil {
+		voters := s.possibleVoters()
+		for _, addr := range addrs {
+			votes := slices.ContainsFunc(voters, func(voter shardmap.Member) bool { return voter.Addr == addr })
+			s.askWith(addr, m.Knows(addr) && !(votes && mayGetMap))
+		}
+		addrs = nil
+	}
 	// The successor of a replaced disk may have restarted, and forgotten who called.
 	if m != nil && s.Leader() == s.host.ID() {
 		addrs = slices.Concat(addrs, m.Vacancies())
 	}
 	// Raft normally brings the map. This is for a node that is cut off from the leader.
-	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= timing.AskGap/2 {
+	if m != nil && s.newer.version > m.Version && now-s.newer.since >= timing.AskGap/2 && mayGetMap && !s.isFed() {
 		addrs = append(slices.Clip(addrs), s.newer.addr)
 		s.newer.version = 0
 	}
@@ -55,14 +65,25 @@ func (s *Store) ask() {
 	}
 }
 
-func (s *Store) askAt(addr string) *peer.StatusRequest {
-	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence, First: s.answers[addr].at == 0}
+// isFed reports whether a leader's entries are arriving. A node that is only behind with those would fall further behind over a whole map.
+func (s *Store) isFed() bool {
+	return s.Leader() != 0 && s.host.Now()-s.appliedAt < max(s.mapGap(), timing.AskGap/2)
+}
+
+func (s *Store) mapGap() time.Duration {
+	return time.Duration(len(s.host.Map.Shards)) * timing.MapGapPerShard
+}
+
+func (s *Store) askAt(addr string) *peer.StatusRequest { return s.askWith(addr, false) }
+
+func (s *Store) askWith(addr string, brief bool) *peer.StatusRequest {
+	ask := &peer.StatusRequest{Addr: addr, Brief: brief, Farewell: s.farewellFor(addr), Fence: s.fence, First: s.answers[addr].at == 0}
 	if m := s.host.Map; m != nil {
 		ask.MapVersion = m.Version
 	}
 	e := s.host.To(addr, peer.Control)
 	if earlier := e.StatusRequest; earlier != nil { // It was made in this turn, and must lose nothing that it asks for.
-		ask.Order, ask.Survey = earlier.Order, earlier.Survey
+		ask.Order, ask.Survey, ask.Brief = earlier.Order, earlier.Survey, brief && earlier.Brief
 	}
 	e.StatusRequest = ask
 	return ask
@@ -80,9 +101,15 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 	if _, gone := m.Tombstone(from.Node); gone {
 		// No one else speaks to a former member, so tell it here.
 		s.onStatusRequest(from, peer.StatusRequest{MapVersion: beat.MapVersion})
-	} else if beat.MapVersion > m.Version && s.newer.version <= m.Version && !slices.Contains(beat.Unheard, s.host.ID()) {
+	} else if beat.MapVersion > m.Version && !slices.Contains(beat.Unheard, s.host.ID()) {
 		// A peer that can't hear this node might be the first with the news every time.
-		s.newer.addr, s.newer.version, s.newer.since = from.Addr, beat.MapVersion, s.host.Now()
+		s.noteNewer(from, beat.MapVersion)
+	}
+}
+
+func (s *Store) noteNewer(from peer.Sender, version uint64) {
+	if s.newer.version <= s.host.Map.Version {
+		s.newer.addr, s.newer.version, s.newer.since = from.Addr, version, s.host.Now()
 	}
 }
 
@@ -118,7 +145,11 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	if m := s.host.Map; ask.Survey && m != nil && m.Version >= ask.MapVersion {
 		standing.Surveyed, standing.WholeShards = true, s.WholeShards()
 	}
-	if shown != nil && (shown.Version > ask.MapVersion || shown.History() != from.History || ask.First && shown.HasLeaps()) && !s.foreign(from) {
+	switch {
+	case shown == nil || s.foreign(from):
+	case shown.History() == from.History && !(ask.First && shown.HasLeaps()) && (ask.Brief || shown.Version <= ask.MapVersion):
+		standing.Withheld = shown.Version > ask.MapVersion
+	default:
 		standing.Map = s.encodedMap()
 		if ask.MapVersion != 0 {
 			s.noteLeftBehind(from)
@@ -139,6 +170,14 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	// A member's name may lead to another node for a while, which can't speak for that disk.
 	if s.host.Map != nil && from.Addr != standing.Asked && s.host.Map.Knows(standing.Asked) {
 		return
+	}
+	if own := s.host.Map; own != nil && !s.foreign(from) {
+		if standing.Map != nil {
+			s.nextMapAt = s.host.Now() + s.mapGap()
+		} else if standing.Withheld && standing.MapVersion > own.Version {
+			s.noteNewer(from, standing.MapVersion)
+			return
+		}
 	}
 	m, err := shardmap.Decode(standing.Map)
 	if s.hasPartedFrom(m) {

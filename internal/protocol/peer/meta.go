@@ -49,6 +49,8 @@ type StatusRequest struct {
 	Fence uint64 `cbor:"3,keyasint,omitempty"`
 	// First says that the receiver has yet to answer this boot. A map with leaps is then sent whatever its version.
 	First bool `cbor:"211,keyasint,omitempty"`
+	// Brief asks the receiver to leave out a map that is only newer. The asker then makes no use of that answer.
+	Brief bool `cbor:"291,keyasint,omitempty"`
 	// Survey asks which shards the receiver has whole, since an operator wants a member removed.
 	Survey bool `cbor:"4,keyasint,omitempty"`
 	// Order asks the receiver to pledge itself to an operator's order: see epochstore/order.go.
@@ -84,6 +86,8 @@ type RaftStatus struct {
 	Checked bool `cbor:"8,keyasint,omitempty"`
 	// Map is the sender's map, if that is newer than the asker's, or of another history.
 	Map []byte `cbor:"9,keyasint,omitempty"`
+	// Withheld says that Map would be set, had the question not been brief.
+	Withheld bool `cbor:"291,keyasint,omitempty"`
 	// Handovers are those by which the sender is ahead of the epoch store.
 	Handovers []shardmap.Handover `cbor:"21,keyasint,omitempty"`
 	// Asked is the StatusRequest's Addr.

@@ -19,6 +19,7 @@ import (
 type handover struct {
 	// proposed is set once the writer has proposed a plan.
 	proposed bool
+	repeat   timing.Repeat
 	// drainingSince is when it found a plan in the map and stopped numbering records, or 0.
 	drainingSince time.Duration
 }
@@ -39,6 +40,9 @@ func (s *Shard) proposePlan(change placement.Change) bool {
 	if change.Reason == shardmap.FollowerDiskFull {
 		return false // Events are held back already, so a plan would spare them no wait.
 	}
+	if !s.handover.repeat.Due(l.Now(), timing.RecoveryRetry) {
+		return true
+	}
 	cluster := l.cluster()
 	replicas := cluster.Successors(s.view(cluster.Now), []shardmap.NodeID{change.Writer})
 	if len(replicas) < 2 {
@@ -46,6 +50,7 @@ func (s *Shard) proposePlan(change placement.Change) bool {
 	}
 	s.countReplicas(replicas)
 	s.handover.proposed = true
+	s.handover.repeat.Sent(l.Now())
 	s.revokeGrant()
 	l.plans = append(l.plans, shardmap.Plan{Shard: s.ID, Epoch: s.segment.Epoch, Replicas: replicas, Reason: change.Reason})
 	return true
@@ -106,7 +111,7 @@ func (l *Log) flushHandovers() {
 		}
 	}
 	l.store.TakeUp(begun)
-	l.store.RecordHandovers()
+	l.store.RecordHandovers(begun)
 }
 
 func (l *Log) onHandovers(handovers []shardmap.Handover) {

@@ -90,7 +90,7 @@ type EpochStore interface {
 	Leader() shardmap.NodeID
 	Propose(shardmap.Command)
 	TakeUp([]shardmap.Handover)
-	RecordHandovers()
+	RecordHandovers([]shardmap.Handover)
 	MayAccept() bool
 	Accept(t shardmap.Takeover, saved func())
 	Accepted(record.ShardID, record.Epoch) *shardmap.Takeover
@@ -132,7 +132,8 @@ type Log struct {
 	shards   []*Shard
 	// own has those of which this node is a home, or a replica under any boot, in order. In
 	// a large cluster they are few, and the timers visit no others. It is replaced, and never modified.
-	own []*Shard
+	own      []*Shard
+	followed []followed
 
 	// dirty has the shards with records to store or send, untold those whose
 	// followers haven't heard the latest commit, and asking those that need a probe.
@@ -187,7 +188,7 @@ type Log struct {
 // New returns the log of a node that has a map. It makes an App for each shard.
 // The shards take up their epochs at the first MapChanged.
 func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
-	l := &Log{Config: c, Host: h, detector: d, store: store}
+	l := &Log{Config: c, Host: h, detector: d, store: store, followed: make([]followed, len(h.Map.Shards))}
 	l.onSync = l.finishSync
 	seed := h.Rand.Uint64() // Random, and seen only by peers.
 	tables := &dedup.Config{Entries: c.DedupEntries, MaxKeys: c.MaxKeys, KeyLifetime: c.KeyLifetime, Seed: seed, Now: h.Now, Count: h.Count}
@@ -207,7 +208,13 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 
 // MapChanged follows the host's map.
 func (l *Log) MapChanged() {
-	for _, s := range l.shards {
+	own := make([]*Shard, 0, len(l.own))
+	for id, info := range l.Map.Shards {
+		f := &l.followed[id]
+		if f.info == info && !f.own {
+			continue
+		}
+		s := l.shards[id]
 		changed := s.followFork()
 		if open := s.Info().Open(); open.Epoch != s.segment.Epoch {
 			s.enter(open)
@@ -216,21 +223,24 @@ func (l *Log) MapChanged() {
 		}
 		s.followRebuild()
 		s.followPlan()
-	}
-	l.listOwn()
-	l.logEnded()
-}
-
-func (l *Log) listOwn() {
-	own := make([]*Shard, 0, len(l.own))
-	for _, s := range l.shards {
-		if _, replica := s.Info().Open().On(l.ID()); replica || s.History.IsHome() {
+		if f.info != info {
+			_, replica := info.Open().On(l.ID())
+			*f = followed{info, replica || s.History.IsHome()}
+		}
+		if f.own {
 			own = append(own, s)
 		} else {
 			s.troubleSince = 0
 		}
 	}
 	l.own = own
+	l.logEnded()
+}
+
+// followed is a shard's entry in the last map, and whether that made it one of the node's own.
+type followed struct {
+	info *shardmap.Shard
+	own  bool
 }
 
 // Receive handles an envelope's messages for the log.

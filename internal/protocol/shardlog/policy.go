@@ -18,6 +18,9 @@ import (
 // fewestMoves is how many paced changes may begin in a sweep, however few shards there are.
 const fewestMoves = 3
 
+// sweepsUnderWay is how many sweeps' worth of them may be waiting for the epoch store. So they slow down when it does.
+const sweepsUnderWay = 2
+
 var branches = map[shardmap.Reason]coverage.Branch{
 	shardmap.WriterLost:         coverage.Takeover,
 	shardmap.WriterUnreachable:  coverage.Takeover,
@@ -44,6 +47,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	var moves int
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
+		moves = min(moves, sweepsUnderWay*moves-l.movesUnderWay())
 	}
 	for s := range prefetch.Each(&l.prefetches, l.own, (*Shard).prefetchReview) {
 		s.reviewGrant(sweep)
@@ -63,7 +67,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 			continue
 		}
 		// A plan that may have been lost is proposed again, and has had its turn already.
-		if (s.handover.proposed && s.proposePlan(change)) || (change.Paced && moves == 0) {
+		if (s.handover.proposed && s.proposePlan(change)) || (change.Paced && moves <= 0) {
 			continue
 		}
 		if change.Paced {
@@ -76,6 +80,16 @@ func (l *Log) review(now time.Duration, sweep bool) {
 			s.startRecovery(change.Reason, change.Writer)
 		}
 	}
+}
+
+// movesUnderWay counts the handovers of this node's shards that the epoch store has yet to plan or to record.
+func (l *Log) movesUnderWay() (count int) {
+	for _, s := range l.own {
+		if s.handover.repeat.Active(l.Now()) || s.isDraining() || s.writer != nil && s.isAhead() {
+			count++
+		}
+	}
+	return count
 }
 
 // isSureOfStore is false for a while after this node has lost the epoch store's leader. A

@@ -22,9 +22,14 @@ type recovery struct {
 	// recovery began, which rules out a close that a rebuilt map lacks.
 	confirmed bool
 	// rebuiltIn is the map's as of the answers.
-	rebuiltIn      record.Epoch
-	answers        []Reply
-	began, pressed time.Duration
+	rebuiltIn record.Epoch
+	answers   []Reply
+	began     time.Duration
+	// step was last sent at pressed, with these of the replicas' boots in reach.
+	pressed time.Duration
+	step    step
+	repeat  timing.Repeat
+	inReach [shardmap.Copies]shardmap.Boot
 
 	// Once decided, tail is the part of the epoch not known to be committed,
 	// and holders are the nodes that have synced all of it.
@@ -35,6 +40,14 @@ type recovery struct {
 	// agreed is the takeover that a follower has accepted, or nil.
 	agreed *shardmap.Takeover
 }
+
+type step uint8
+
+const (
+	sealing step = iota
+	copying
+	closing
+)
 
 // WillEndOnAGuess reports whether the epoch is abandoned, and may have been followed by another:
 // no replica has lately confirmed that it is open, or its writer may hand over at any time.
@@ -115,14 +128,33 @@ func (l *Log) pressRecoveries(now time.Duration) {
 	leader := l.store.Leader()
 	newLeader := leader != l.leader && leader != 0
 	l.leader = leader
-	if newLeader && slices.ContainsFunc(l.shards, func(s *Shard) bool { return s.writer != nil && s.isAhead() }) {
-		l.store.RecordHandovers()
+	if newLeader {
+		l.store.RecordHandovers(slices.DeleteFunc(l.Map.Handovers(), func(h shardmap.Handover) bool { return h.Next.Writer() != l.Self() }))
+		for _, s := range l.own {
+			s.handover.repeat = timing.Repeat{}
+		}
 	}
 	for _, s := range l.recovering {
-		if newLeader || now-s.recovery.pressed >= timing.RecoveryRetry {
+		r := s.recovery
+		if newLeader && r.step == closing || r.repeat.Due(now, timing.RecoveryRetry) || s.hasNewsForSeal(now) {
 			s.press(now)
 		}
 	}
+}
+
+// hasNewsForSeal reports whether a replica has come into reach, and so need not wait for a long gap to end.
+func (s *Shard) hasNewsForSeal(now time.Duration) bool {
+	r := s.recovery
+	return r.step != closing && now-r.pressed >= timing.RecoveryRetry && s.replicasInReach() != r.inReach
+}
+
+func (s *Shard) replicasInReach() (boots [shardmap.Copies]shardmap.Boot) {
+	for i, r := range s.segment.Replicas[:min(len(s.segment.Replicas), len(boots))] {
+		if m := s.log.detector.View().Member(r.Node); m.Reachable {
+			boots[i] = m.Boot
+		}
+	}
+	return boots
 }
 
 // press sends whatever the recovery is waiting on an answer to.
@@ -137,17 +169,25 @@ func (s *Shard) press(now time.Duration) {
 			r.decidedAt, r.holders = 0, nil // The writer answered before the other follower did.
 		}
 	}
-	r.pressed = now
 	if r.decidedAt == 0 && s.decide(now) && !r.safe() {
 		s.log.Count(coverage.TailCopied)
 	}
+	last := r.step
 	switch {
 	case r.decidedAt == 0:
+		r.step = sealing
 		s.sendSeals()
 	case !r.safe():
+		r.step = copying
 		s.sendCopies(now)
 	default:
+		r.step = closing
 		s.stampStep(stamp.TailSafe)
 		s.proposeClose()
 	}
+	if r.step != last {
+		r.repeat = timing.Repeat{}
+	}
+	r.pressed, r.inReach = now, s.replicasInReach()
+	r.repeat.Sent(now)
 }

@@ -137,7 +137,7 @@ const (
 
 // Recovering a shard: sealing its epoch, copying the tail, and proposing the close.
 const (
-	// RecoveryRetry is how often a recovery repeats its present step, whose messages may be lost.
+	// RecoveryRetry is how soon a recovery first repeats its present step, whose messages may be lost. See Repeat.
 	RecoveryRetry = 40 * time.Millisecond
 	// CopyTimeout is how long a recovery waits for copies before it starts again, in
 	// case the only node with the tail that it chose has died.
@@ -281,6 +281,11 @@ const (
 	LeaderDutyGap = 100 * time.Millisecond
 	// AskGap is how often a node that needs other nodes' standing asks for it.
 	AskGap = 100 * time.Millisecond
+	// OthersRecordAfter is how long a node leaves it to an epoch's replicas to have the handover that began it recorded.
+	OthersRecordAfter = 2 * time.Second
+	// MapGapPerShard is how long a node that has been sent a whole map waits, for each shard in it, before it asks for another.
+	// That is over ten times what the map takes to encode and to decode.
+	MapGapPerShard = 200 * time.Microsecond
 	// PledgeLasts is how long a node keeps out of other orders after it was last asked to take part in one.
 	// It outlasts RaftStatusMemory, for which its answer is believed.
 	PledgeLasts = 2 * time.Second

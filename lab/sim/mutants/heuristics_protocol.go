@@ -153,7 +153,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"wait-for-raft", "nodes ask for whole maps that Raft is about to bring",
 		story("TestANodeDoesNotAskForMapsThatRaftIsBringing"), []Edit{
-			{"protocol/epochstore/raftstatus.go", " && s.host.Now()-s.newer.since >= timing.AskGap/2", ""},
+			{"protocol/epochstore/raftstatus.go", " && now-s.newer.since >= timing.AskGap/2 && mayGetMap && !s.isFed()", ""},
 		}},
 	{"ask-where-heard", "a node keeps asking for the map from a peer that can't hear it",
 		story("TestANodeDoesNotAskForTheMapWhereItIsNotHeard"), []Edit{
