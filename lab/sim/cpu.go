@@ -82,7 +82,7 @@ const (
 	decodedByteCost = 60 * time.Nanosecond
 )
 
-func (c *Cluster) storeCost(e *peer.Envelope) time.Duration {
+func (c *Cluster) storeCost(e *peer.Envelope, received bool) time.Duration {
 	if !c.config.StoreCosts {
 		return 0
 	}
@@ -91,7 +91,9 @@ func (c *Cluster) storeCost(e *peer.Envelope) time.Duration {
 		parts += len(p.Command.Closes) + len(p.Command.Plans) + len(p.Command.Progress)
 	}
 	for _, m := range e.Raft {
-		bytes += len(m)
+		if received { // A leader encodes an entry once, for all its followers.
+			bytes += len(m)
+		}
 	}
 	if e.RaftStatus != nil {
 		parts, bytes = parts+len(e.RaftStatus.Handovers), bytes+len(e.RaftStatus.Map)

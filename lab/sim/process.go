@@ -143,7 +143,7 @@ func (p *process) clientLag() time.Duration {
 
 func (p *process) send(addr string, lane peer.Lane, e *peer.Envelope) {
 	if p.cpu != nil {
-		p.cpu.owed += sendCost(e) + p.cluster.storeCost(e)
+		p.cpu.owed += sendCost(e) + p.cluster.storeCost(e, false)
 	}
 	p.noteAssurances(addr, e)
 	p.cluster.send(p.machine, addr, lane, e)
@@ -201,7 +201,7 @@ func (p *process) receive(m Message) {
 		p.node.Receive(m.Envelope)
 	}
 	if p.cpu != nil {
-		p.cpu.enqueue(classOfLane[m.Lane], receiveCost(m.Envelope)+p.cluster.storeCost(m.Envelope), handle)
+		p.cpu.enqueue(classOfLane[m.Lane], receiveCost(m.Envelope)+p.cluster.storeCost(m.Envelope, true), handle)
 	} else {
 		p.input(handle)
 	}

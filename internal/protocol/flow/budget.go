@@ -109,6 +109,9 @@ type Grant struct {
 // Done says how many bytes were read.
 func (g Grant) Done(bytes int) { g.settle(bytes, max(bytes, searchBytes)) }
 
+// DoneHere is Done for bytes that crossed no link.
+func (g Grant) DoneHere(bytes int) { g.settle(0, max(bytes, searchBytes)) }
+
 // DoneWithoutReading is Done for bytes that were at hand, or for none.
 func (g Grant) DoneWithoutReading(bytes int) {
 	g.settle(bytes, max(bytes, min(bytes, 1)*searchBytes)/unreadDiscount)

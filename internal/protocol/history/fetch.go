@@ -123,18 +123,6 @@ func (s *Shard) readHere(q record.Query, done func(record.Page)) {
 	}
 }
 
-// FetchCheckpoint gets a peer's checkpoint that is past an offset. It asks the first skip peers last.
-// It fails with ErrNowhere or ErrUnavailable.
-func (s *Shard) FetchCheckpoint(past record.Offset, skip int, done func([]byte, error)) {
-	sources := s.sources(0, s.segment.Epoch)
-	first := skip % max(len(sources), 1)
-	s.all.askNext(&peerFetch{
-		request: peer.Fetch{Checkpoint: true, Query: record.Query{Shard: s.ID, Range: record.Range{From: past}}},
-		sources: slices.Concat(sources[first:], sources[:first]),
-		done:    func(answer peer.Fetched, err error) { done(answer.Checkpoint, err) },
-	})
-}
-
 // sources lists the other members, those likeliest to hold an epoch first.
 func (s *Shard) sources(first shardmap.NodeID, epoch record.Epoch) (nodes []shardmap.NodeID) {
 	add := func(node shardmap.NodeID) {

@@ -17,6 +17,7 @@
 //	losses.go     remember what no member has
 //	retention.go  move the horizons, and let the disk drop what is below them
 //	removal.go    hide and purge what namespaces' floors and trims remove above them
+//	checkpoints.go get a peer's checkpoint, in pieces
 //	list.go       list the streams
 //	used.go       count each namespace's bytes
 //	tally.go      keep such a count by offset
@@ -98,6 +99,9 @@ type History struct {
 
 	fetches   []*peerFetch
 	lastFetch uint64
+
+	checkpoints checkpointFetches
+
 	repair    repair
 	refilling bool
 	// noRefillAt is when no shard was last found to need one.

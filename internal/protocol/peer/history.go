@@ -27,7 +27,10 @@ type Fetch struct {
 	Beyond []record.Stretch `cbor:"72,keyasint,omitempty"`
 	// Lacks is what repair has yet to copy. The answer may offer a pack that has nothing else, in place of a page.
 	Lacks []record.Stretch `cbor:"4,keyasint,omitempty"`
-	// Piece asks for part of a pack that was offered, and for no records.
+	// FirstPiece is the most of a checkpoint that the answer should have, or 0 for all. An older release sends all.
+	FirstPiece int `cbor:"291,keyasint,omitempty"`
+	// Piece asks for part of a pack that was offered, and for no records. With Checkpoint it
+	// is part of a KeptCheckpoint, and an empty one says that no more of that is wanted.
 	Piece *PackPiece `cbor:"5,keyasint,omitempty"`
 	// Streams asks for the names of the streams that the query picks which come after this one, and for no records.
 	Streams *string `cbor:"40,keyasint,omitempty"`
@@ -55,11 +58,20 @@ type PackPiece struct {
 	At, Size int
 }
 
+// A KeptCheckpoint is one that a node has begun to send.
+type KeptCheckpoint struct {
+	Node shardmap.NodeID
+	ID   uint64
+	Size int
+}
+
 // Fetched answers a Fetch.
 type Fetched struct {
 	ID         uint64      `cbor:"1,keyasint"`
 	Page       record.Page `cbor:"2,keyasint"`
 	Checkpoint codec.Blob  `cbor:"3,keyasint,omitempty"`
+	// Kept is set if Checkpoint is only the first piece.
+	Kept *KeptCheckpoint `cbor:"291,keyasint,omitempty"`
 	// Held and MapVersion let the asker judge a no.
 	Held       record.Ranges `cbor:"4,keyasint,omitempty"`
 	MapVersion uint64        `cbor:"5,keyasint"`

@@ -31,15 +31,19 @@ func (s *Shard) catchUpWith(g flow.Grant) {
 	}
 }
 
-// suspendToFetch is suspend for a step that may fetch about pageBytes from a peer. resume is told how many it got.
-func (s *Shard) suspendToFetch() (pageBytes int, resume func(got int, step func())) {
+// suspendToFetch is suspend for a step that may fetch about pageBytes from a peer, or from this disk if they are here. resume is told how many it got.
+func (s *Shard) suspendToFetch(here bool) (pageBytes int, resume func(got int, step func())) {
 	g, goOn := s.grant, s.suspend()
 	if g == nil {
 		return history.PageBytes, func(_ int, step func()) { goOn(step) }
 	}
 	s.grant = nil
 	return g.Bytes, func(got int, step func()) {
-		g.Done(got)
+		if here {
+			g.DoneHere(got)
+		} else {
+			g.Done(got)
+		}
 		goOn(step)
 	}
 }

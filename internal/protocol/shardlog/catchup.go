@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -15,6 +16,9 @@ import (
 // then records. A writer begins to serve when it gets there.
 func (s *Shard) catchUp() {
 	st := &s.state
+	if s.fetching != nil {
+		s.fetching.Continue()
+	}
 	if !s.isReplica || st.suspended || st.loaded && s.Info().IsHalfwayThroughLoneLeap() {
 		return
 	}
@@ -45,7 +49,13 @@ func (s *Shard) isFarBehind(behind record.Range) bool {
 	records := record.Offset(s.Info().Skips(behind).Gaps(behind).Count())
 	// A stand-in has seen no record of the shard. To take them for empty would have it replay a whole page in every shard at once.
 	const usualRecordBytes = 256
-	dearer := s.writer == nil && int(records)*cmp.Or(s.state.recordBytes, usualRecordBytes) > 2*s.state.savedBytes+leastSaving
+	recordBytes := cmp.Or(s.state.recordBytes, usualRecordBytes)
+	if s.state.savedBytes > history.PageBytes {
+		// The open epoch's records are on this disk. While a large checkpoint came, it would fall as far behind with them again.
+		behind.To = min(behind.To, s.segment.Start)
+		return behind.From < behind.To && int(s.Info().Skips(behind).Gaps(behind).Count())*recordBytes > s.state.savedBytes
+	}
+	dearer := s.writer == nil && int(records)*recordBytes > 2*s.state.savedBytes+leastSaving
 	return dearer || records > record.Offset(s.log.PageRecords)
 }
 
@@ -108,22 +118,29 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 // fetchCheckpoint takes even one that is too old to replay from, and catchUp then asks again.
 // If no newer one is left, its epoch index keeps the records before it from being lost too.
 func (s *Shard) fetchCheckpoint() {
-	_, resume := s.suspendToFetch()
-	s.fetchCheckpointFrom(s.Horizon(), func(data []byte, err error) {
+	g, generation, resume := s.grant, s.state.generation, s.suspend()
+	f := s.checkpointFrom(s.Horizon())
+	f.Kind, f.Wanted = flow.CatchingUp, func() bool { return generation == s.state.generation }
+	f.Done = func(data []byte, err error) {
+		if s.fetching == f {
+			s.fetching = nil
+		}
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
-			resume(len(data), func() { s.takeFetched(c, err, unusable) })
+			resume(func() { s.takeFetched(c, err, unusable) })
 		})
-	})
+	}
+	s.grant, s.fetching = nil, f
+	s.History.FetchCheckpoint(f, g)
 }
 
-// fetchCheckpointFrom gets a peer's checkpoint that is ahead of this node's state, and has reached least.
-func (s *Shard) fetchCheckpointFrom(least record.Offset, done func([]byte, error)) {
+// checkpointFrom describes a peer's checkpoint that is ahead of this node's state, and has reached least.
+func (s *Shard) checkpointFrom(least record.Offset) *history.CheckpointFetch {
 	past := max(s.state.applied+1, least) - 1
 	if s.givenUp(s.state.applied) {
 		past = s.state.applied
 	}
 	// After an unusable checkpoint, start with another peer, which may have a good one.
-	s.History.FetchCheckpoint(past, s.state.unusableFetches, done)
+	return &history.CheckpointFetch{Past: past, Skip: s.state.unusableFetches, Urgent: s.IsWriter}
 }
 
 // takeFetched takes up a peer's checkpoint, if one could be fetched and decoded.
@@ -161,7 +178,7 @@ func (s *Shard) replay() {
 		s.suspend()(s.skipLoss)
 		return
 	}
-	pageBytes, resume := s.suspendToFetch()
+	pageBytes, resume := s.suspendToFetch(from >= s.segment.Start)
 	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
 	s.History.Read(q, func(page record.Page, err error) {
 		resume(page.Bytes, func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/dedup"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -150,7 +151,9 @@ func (s *Shard) copyCheckpointIfDue() {
 // After any failure, the next sweep tries again.
 func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 	s.copyingCheckpoint = true
-	s.fetchCheckpointFrom(s.Info().ReplayFrom(), func(data []byte, _ error) {
+	f := s.checkpointFrom(s.Info().ReplayFrom())
+	f.Kind, f.Wanted = flow.Repair, func() bool { return !s.isReplica }
+	f.Done = func(data []byte, _ error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
 			s.copyingCheckpoint = false
 			if !s.canCopy(c) {
@@ -161,7 +164,8 @@ func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 				save(c.Next, data)
 			}
 		})
-	})
+	}
+	s.History.FetchCheckpoint(f, nil)
 }
 
 // canCopy reports whether there is a checkpoint, and this node may still use it without taking up its state.

@@ -314,7 +314,7 @@ func (l *Log) Tick() {
 	l.giveUpAgreements(now)
 	l.pressRecoveries(now)
 	l.History.ExpireFetches(now)
-	l.checkpointSender.tick()
+	l.checkpointSender.tick(now)
 	l.tellCommits()
 	l.History.ContinueRepair(now)
 }

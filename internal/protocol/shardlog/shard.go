@@ -47,6 +47,8 @@ type Shard struct {
 	// awaitsBackground is set while the shard is in line to catch up. grant is set during its turn. See background.go.
 	awaitsBackground bool
 	grant            *flow.Grant
+	// fetching is the peer's checkpoint that the state waits for, or nil.
+	fetching *history.CheckpointFetch
 	// caughtUp is set once the App has been told that its state has reached the open epoch.
 	caughtUp  bool
 	freshness freshness

@@ -61,7 +61,7 @@ func (l *Log) confirmLoss(loss shardmap.Loss, done func(gone bool)) {
 	case !seen:
 		done(loss.Epoch != 0) // An epoch's unknown end is not remembered, but worked out each time.
 	case in == 0:
-		s.fetchCheckpointFrom(s.Horizon(), func(_ []byte, err error) {
+		s.History.FindCheckpoint(s.checkpointFrom(s.Horizon()), func(err error) {
 			hasOwn := s.state.unusableOwn == nil && l.Disk.Checkpointed(s.ID) > loss.Range.From
 			if errors.Is(err, history.ErrNowhere) && s.state.applied <= loss.Range.From && !hasOwn && !s.awaitsReclaim() {
 				s.History.ConfirmLostStray(loss, done)

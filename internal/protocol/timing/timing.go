@@ -354,6 +354,8 @@ const (
 	// answers, nor any part of one. SuspectFetchTimeout is the same for a peer whose heartbeats are late.
 	FetchTimeout        = time.Second
 	SuspectFetchTimeout = 300 * time.Millisecond
+	// KeepCheckpoint is how long a node keeps a checkpoint that it is sending, while no piece is asked for.
+	KeepCheckpoint = 30 * time.Second
 	// LongestScan is when a client's read is answered with how far it has got, or its
 	// conditional append is told to retry. If the client is still there it asks again.
 	LongestScan = 2 * time.Second
