@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
-// release is the one that this tree leads to. CHANGELOG.md lists the earlier ones.
-const release = "0.5.0-dev"
+// release is the one that this tree leads to. CHANGELOG.md lists the earlier ones. The packages carry it too.
+const release = "0.6.0"
 
 func newVersionCommand() *cobra.Command {
 	var asJSON bool

@@ -30,6 +30,7 @@ from tideline._clock import NodeClock
 from tideline._cluster import Cluster
 from tideline._connection import Connection
 from tideline._errors import from_code
+from tideline._producer import Producer
 from tideline._threaded import ThreadedConnection
 
 BRIEF_MEMBER = """import asyncio, sys, tideline
@@ -650,6 +651,91 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(LeaseLostError):
             async with self.client.lock(self.name, ttl=1):
                 time.sleep(1.1)  # noqa: ASYNC251
+
+    async def test_exclusive_work_begins_no_step_after_one_that_has_outlasted_its_lease(self):
+        async def work(lapse, steps):
+            await asyncio.sleep(0)
+            lapse()  # To the loop, that is a step which has taken all that was left of the lease.
+            while True:
+                await asyncio.sleep(0)
+                steps.append("late")
+
+        async def nested(depth, *arguments):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(nested(depth - 1, *arguments) if depth else work(*arguments))
+
+        async def gathered(*arguments):
+            await asyncio.gather(work(*arguments))
+
+        async def in_lock(body, steps):
+            def lapse():
+                lock._lease._renewal.ttl = 0
+
+            with self.assertRaises(LeaseLostError):
+                async with self.client.lock(f"{self.name}/{uuid.uuid4()}", ttl=600) as lock:
+                    await body(lapse, steps)
+            self.assertEqual(asyncio.current_task().cancelling(), 0)
+
+        async def in_handler(body, steps):
+            group, ended = f"{self.name}/{uuid.uuid4()}", asyncio.Event()
+
+            def lapse():
+                [running] = self.client._cluster.members
+                running._valid_until = 0
+                running._report = lambda *_, **__: asyncio.sleep(0.01, True)
+
+            async def handle(_):
+                try:
+                    await body(lapse, steps)
+                finally:
+                    ended.set()
+                    member.cancel()
+
+            await self.client.append(f"{group}/s", "x")
+            member = asyncio.create_task(self.client.consume(group, f"{group}/", handle, ttl=600))
+            await ended.wait()
+            await asyncio.wait([member])
+
+        for holder, body in itertools.product([in_lock, in_handler], [work, gathered, partial(nested, 2)]):
+            with self.subTest(holder=holder.__name__, body=body):
+                steps = mock.Mock(**{"append.side_effect": AssertionError("a step has begun")})
+                await asyncio.wait_for(holder(body, steps), 120)
+                steps.append.assert_not_called()
+
+    async def test_no_write_overtakes_the_start_of_a_watch(self):
+        watch, client = Connection.watch, self.client
+
+        async def slow(*arguments):
+            await asyncio.wait([writing], timeout=0.5)  # It ends sooner only if the write overtakes the watch.
+            async with contextlib.aclosing(watch(*arguments)) as answers:
+                async for answer in answers:
+                    yield answer
+
+        keyed = api.AppendRequest(stream=self.name, events=[b"keyed"], idempotency_key="key")
+        for write, wanted in [
+            (lambda: client.call("Append", keyed, api.WriteResponse), (Event.APPENDED, b"keyed")),
+            (lambda: client.set_timer(self.name, "t", "timer", after=0), (Event.APPENDED, b"timer")),
+            (lambda: client.delete_stream(self.name), (Event.STREAM_DELETED, b"")),
+        ]:
+            with self.subTest(wanted), mock.patch.object(Connection, "watch", slow):
+                async with contextlib.aclosing(client.watch(self.name)) as events, asyncio.timeout(60):
+                    writing = asyncio.create_task(write())
+                    with contextlib.suppress(UnknownOutcomeError):
+                        await writing
+                    self.assertFalse(client._cluster.producer._holds)
+                    await until(events, lambda event, wanted=wanted: (event.type, event.data) == wanted)
+
+    async def test_no_append_is_refused_in_place_of_a_forbidden_one_whose_time_has_run_out(self):
+        producer = Producer(60, 1 << 20)
+        producer.receive(api.Outcomes(mark=b"mark"))
+        forbidden = producer.append(api.AppendRequest(stream="forbidden"))
+        await producer.next_message()
+        producer.expire(math.inf, lambda: from_code(4, "no answer"))
+        allowed = producer.append(api.AppendRequest(stream="allowed"))
+        await producer.next_message()
+        producer.detach(from_code(7, "forbidden"))
+        self.assertIsInstance(forbidden.exception(), UnknownOutcomeError)
+        self.assertFalse(allowed.done())
 
     async def test_no_call_holds_up_the_cancellation_of_a_lost_locks_body(self):
         unary, stuck, healed = Connection.unary, asyncio.Event(), asyncio.Event()

@@ -57,7 +57,7 @@ export type WatchSource =
 export interface WatchOptions extends CallOptions {
   /**
    * A cursor. Without one, the watch misses nothing that anyone writes after its first event, a PROGRESS or SNAPSHOT
-   * that comes at once. Nor does it miss what this client appends to the streams after this call.
+   * that comes at once. Nor does it miss what this client writes to the streams after this call.
    */
   after?: string;
   /**

@@ -29,9 +29,14 @@ const BUSY_CALLS = 3;
 /** On a slow link the pulse may wait behind large answers. So this many bytes from one sweep to the next count as one. */
 const PULSE_BYTES = 1000;
 const SWEEP_EVERY = 100;
+/** The writes that give a stream an event, which a watch that has yet to start must not miss. */
+const MAKES_EVENTS: Method[] = ["append", "deleteStream", "setTimer"];
 
 export interface CallOptions {
-  /** Gives up the call, which then throws the signal's reason. A write may still take effect. */
+  /**
+   * Gives up the call, which then throws the signal's reason. A write may still take effect, so if that reason is a
+   * RefusedError, one that has been sent throws UnknownOutcomeError instead.
+   */
   signal?: AbortSignal;
 }
 
@@ -272,7 +277,8 @@ export class Cluster {
   /** Makes a call until it has a final answer, at whichever node the client is with. */
   async call<M extends Method>(method: M, request: Request<M>, policy: Policy): Promise<Response<M>> {
     const call = prepare(method, request);
-    return await this.#repeat(policy, (node, timeoutMs) => node.unary(call, timeoutMs, policy.signal));
+    const stream = MAKES_EVENTS.includes(method) ? String((request as { stream?: string }).stream) : undefined;
+    return await this.#repeat(policy, (node, timeoutMs) => node.unary(call, timeoutMs, policy.signal), stream);
   }
 
   /** Is `call` for a Read, whose durations count from now in every try. */
@@ -289,29 +295,44 @@ export class Cluster {
     return await this.#repeat(policy, (node, timeoutMs) => node.pages(call, timeoutMs, policy.signal));
   }
 
+  /** A write that gives a `stream` an event first waits for the watches of it that have yet to start. */
   async #repeat<Answer>(
     policy: Policy,
     attempt: (node: Connection, timeoutMs: number) => Promise<Answer>,
+    stream?: string,
   ): Promise<Answer> {
     const { signal, inDoubt, deadline = this.deadline() } = policy;
     let doubtful = false;
     this.calls++;
     try {
+      const holds = stream === undefined ? [] : this.producer.holdsOn(stream);
+      if (holds.length > 0 && !(await this.producer.awaitRelease(holds, deadline, signal))) {
+        throw this.#timedOut(
+          this.#trouble ?? new TidelineError("UNAVAILABLE", "a watch of the stream had yet to start"),
+        );
+      }
       for (;;) {
         const connection = await this.current(deadline, signal);
         try {
           return await attempt(connection, deadline - now());
         } catch (error) {
-          if (signal?.aborted || !isTransient(error)) throw error;
-          doubtful ||= inDoubt !== undefined && !hasCode(error, "ABORTED");
-          if (doubtful && inDoubt === "fail") throw error;
+          if (!signal?.aborted && !isTransient(error)) throw error;
+          // A try that is given up fails with the signal's reason, which says nothing of what the node has done.
+          doubtful ||= inDoubt !== undefined && (signal?.aborted === true || !hasCode(error, "ABORTED"));
+          if (signal?.aborted || (doubtful && inDoubt === "fail")) throw error;
           if (connection.isOpen) await pause(RETRY_PAUSE, signal, this.closed); // Otherwise the next try is at another.
           if (now() >= deadline) throw this.#timedOut(error as TidelineError);
         }
       }
     } catch (error) {
-      signal?.throwIfAborted();
-      throw doubtful ? new UnknownOutcomeError(error as TidelineError) : error;
+      let why = error as TidelineError;
+      if (signal?.aborted) {
+        const reason: unknown = signal.reason;
+        if (inDoubt === undefined || !(reason instanceof RefusedError)) throw reason;
+        // Another call's refusal must not pass for this write's.
+        why = new RefusedError("CANCELLED", reason.message, { cause: reason });
+      }
+      throw doubtful ? new UnknownOutcomeError(why) : why;
     }
   }
 }

@@ -56,6 +56,11 @@ export class UnknownOutcomeError extends TidelineError {
 /** A lease has ended, or has gone a TTL without a renewal. Another holder may have taken over. */
 export class LeaseLostError extends TidelineError {}
 
+/** The reason for a signal that a program may give to its writes. A refusal would say that those have had no effect. */
+export function asLoss(why: unknown): unknown {
+  return why instanceof RefusedError ? new LeaseLostError(why.code, why.message, { cause: why }) : why;
+}
+
 const refusals: ReadonlySet<Code> = new Set([
   "INVALID_ARGUMENT",
   "OUT_OF_RANGE",

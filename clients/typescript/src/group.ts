@@ -4,7 +4,7 @@ import { inspect } from "node:util";
 
 import type { Cluster } from "./cluster.js";
 import { Connection, prepare, type Request } from "./connection.js";
-import { hasCode, LeaseLostError, RetryAfter, TidelineError } from "./errors.js";
+import { asLoss, hasCode, LeaseLostError, RetryAfter, TidelineError } from "./errors.js";
 import type { Batch, ConsumeRequest_Resume as Resume, Event } from "./generated/tideline.js";
 import { DEFAULT_TTL } from "./lease.js";
 import { uint32, uint64 } from "./numbers.js";
@@ -260,7 +260,7 @@ class Member {
 
   readonly #end = (why: unknown) => {
     this.#taking.abort(why);
-    this.#work.abort(why);
+    this.#work.abort(asLoss(why));
     this.#changed.notify();
   };
 

@@ -2,7 +2,7 @@ import { createHash } from "node:crypto";
 import { setMaxListeners } from "node:events";
 
 import type { CallOptions, Cluster } from "./cluster.js";
-import { ConflictError, hasCode, lastAnswer, LeaseLostError, UnknownOutcomeError } from "./errors.js";
+import { asLoss, ConflictError, hasCode, lastAnswer, LeaseLostError, UnknownOutcomeError } from "./errors.js";
 import { type FencingToken, LeaseRequest, Registration, WriteResponse } from "./generated/tideline.js";
 import { Renewal } from "./renewals.js";
 import { now } from "./waiting.js";
@@ -109,7 +109,7 @@ export class Lease implements AsyncDisposable {
 
   #end(why: unknown): void {
     this.#cluster.renewals.remove(this.#renewal);
-    this.#life.abort(why);
+    this.#life.abort(asLoss(why));
   }
 
   /** Changes what the registry says about the instance. What is left out stays as it is. It is safe to repeat. */

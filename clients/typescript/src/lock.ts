@@ -34,6 +34,7 @@ export async function acquire(
     } catch (error) {
       if (registering) await leaveQueue(cluster, registering);
       signal?.throwIfAborted();
+      cluster.closed.throwIfAborted();
       if (waiting && hasCode(error, "DATA_LOSS", "ABORTED")) await pause(DOUBT_PAUSE, signal, cluster.closed);
       else if (!hasCode(error, "NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN")) throw error;
     }

@@ -3,7 +3,7 @@ import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { type Config, invalid } from "./config.js";
 import { fromCode, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
 import { AppendManyRequest, AppendRequest, type Outcomes, type WriteResponse } from "./generated/tideline.js";
-import { now } from "./waiting.js";
+import { Condition, now } from "./waiting.js";
 
 /** How far a new sequence may be above the floor. Further ahead, a shard might forget an append that is resent. */
 const SEQUENCE_WINDOW = 2048;
@@ -55,12 +55,15 @@ export class Producer {
   #mark?: Buffer;
   #pendingBytes = 0;
   readonly #holds = new Set<Hold>();
+  readonly #released = new Condition();
   /** The appends that wait for holds, oldest first. */
   readonly #held = new Map<Append, Hold[]>();
   #unsent: Append[] = [];
   /** The present call's appends that have no outcome, by their index in it, oldest first. */
   readonly #sent = new Map<number, Append>();
   #nextIndex = 0;
+  /** Up to two streams of the present call's appends whose time has run out. One may be why the call ends. */
+  readonly #overdue = new Set<string>();
   #send?: (message: Buffer) => void;
   #callBegan = 0;
   #flushing = false;
@@ -97,7 +100,7 @@ export class Producer {
     return new Promise((resolve, reject) => {
       const deadline = now() + this.#config.timeoutMs;
       const append = { stream: request.stream, body, deadline, sequence: 0, mark: undefined, resolve, reject };
-      const holds = this.#holds.size > 0 ? [...this.#holds].filter((covers) => covers(append.stream)) : undefined;
+      const holds = this.#holds.size > 0 ? this.holdsOn(append.stream) : undefined;
       if (holds?.length) this.#held.set(append, holds);
       else this.#unsent.push(append);
     });
@@ -114,7 +117,21 @@ export class Producer {
         this.#unsent.push(append);
       }
       this.#flushSoon();
+      this.#released.notify();
     };
+  }
+
+  holdsOn(stream: string): Hold[] {
+    return [...this.#holds].filter((covers) => covers(stream));
+  }
+
+  /** Has a write that goes another way wait as an append would. It returns false if the deadline comes first. */
+  async awaitRelease(holds: Hold[], deadline: number, signal?: AbortSignal): Promise<boolean> {
+    while (holds.some((hold) => this.#holds.has(hold))) {
+      if (now() >= deadline) return false;
+      await this.#released.wait(deadline - now(), signal);
+    }
+    return true;
   }
 
   /** Begins to use a new call. */
@@ -140,6 +157,8 @@ export class Producer {
   /** Follows the end of a call. What it left without an outcome goes first on the next, in the same order. */
   detach(why: TidelineError): void {
     const again = [...this.#sent.values()];
+    const streams = new Set([...again.map((append) => append.stream), ...this.#overdue]);
+    this.#overdue.clear();
     this.#send = undefined;
     this.#sent.clear();
     this.#nextIndex = 0;
@@ -150,7 +169,6 @@ export class Producer {
     if (why.code !== "PERMISSION_DENIED") return;
 
     // One forbidden stream ends the whole call. To find it, the suspects are resent one stream at a time.
-    const streams = new Set(again.map((append) => append.stream));
     this.#suspects = this.#sequence;
     if (streams.size > 1) return;
     for (const append of this.#unsent) if (streams.has(append.stream)) this.#settle(append, why);
@@ -178,6 +196,7 @@ export class Producer {
     for (const [index, append] of this.#sent) {
       if (append.deadline + GRACE > time) break;
       this.#sent.delete(index);
+      if (this.#overdue.size < 2) this.#overdue.add(append.stream);
       this.#giveUp(append, why());
     }
     const live = this.#unsent.findIndex((append) => append.deadline > time);

@@ -617,6 +617,83 @@ test("a lock is not held after its process has been blocked for a TTL", async ()
   assert.equal(lock.signal.reason.name, "LeaseLostError");
 });
 
+test("a write that has been sent is not called refused, whatever ends it", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [{ unary }, stored] = [Connection.prototype, new EventEmitter()];
+  t.mock.method(Connection.prototype, "unary", async function (call, timeoutMs, signal) {
+    const answer = await unary.call(this, call, timeoutMs, signal);
+    if (!call.path.endsWith("/Put")) return answer;
+    const aborted = once(signal, "abort");
+    stored.emit("put");
+    await aborted;
+    throw signal.reason;
+  });
+  const holders = {
+    lock: async (own, name, work) => work((await own.lock(name, { ttlMs: 600_000 })).signal),
+    lease: async (own, name, work) => work((await own.register(name, "a")).signal),
+    async handler(own, name, work) {
+      await own.append(`${name}/s`, "x");
+      await own.consume(name, `${name}/`, (_, { signal }) => work(signal), { ttlMs: 600_000 });
+    },
+    async "another call's conflict"(own, name, work) {
+      const stop = new AbortController();
+      stored.once("put", () => stop.abort(new ConflictError("of another write", { revision: 1n })));
+      await work(stop.signal);
+    },
+  };
+  for (const [kind, hold] of Object.entries(holders)) {
+    const [own, name] = [new Tideline({ timeoutMs: 60_000 }), unique()];
+    let error;
+    const working = hold(own, name, (signal) => own.put(name, "x", { signal }).catch((why) => (error = why)));
+    await Promise.race([once(stored, "put"), working]);
+    await own.close();
+    await working;
+    assert.equal(error.name, kind.includes("conflict") ? "UnknownOutcomeError" : "LeaseLostError");
+  }
+});
+
+test("no write overtakes the start of a watch", { timeout: 120_000 }, async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [{ watch }, stream] = [Connection.prototype, unique()];
+  let writing, overtaken;
+  t.mock.method(Connection.prototype, "watch", async function* (request, signal) {
+    if (request.stream === stream) overtaken ??= await Promise.race([writing.then(() => true), setTimeout(500, false)]);
+    yield* watch.call(this, request, signal);
+  });
+  for (const [write, wanted] of [
+    [() => client.call("append", { stream, events: [Buffer.from("keyed")], idempotencyKey: "key" }), "APPENDED keyed"],
+    [() => client.setTimer(stream, "t", { afterMs: 0 }, "timer"), "APPENDED timer"],
+    [() => client.deleteStream(stream), "STREAM_DELETED "],
+  ]) {
+    overtaken = undefined;
+    const events = client.watch({ stream });
+    writing = write().catch(unlessUnknown);
+    await Promise.all([writing, events.next()]);
+    assert.equal(overtaken, false);
+    await until(events, ({ type, data }) => `${type} ${data}` === wanted);
+    await events.return();
+  }
+});
+
+test("no append is refused in place of a forbidden one whose time has run out", async () => {
+  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
+  const [{ Producer }, { fromCode }, api] = await Promise.all(
+    ["producer.js", "errors.js", "generated/tideline.js"].map(inner),
+  );
+  const producer = new Producer({ timeoutMs: 60_000, maxPendingBytes: 1 << 20 });
+  const append = (stream) => producer.append(api.AppendRequest.create({ stream })).catch((error) => error.name);
+  producer.attach(() => undefined);
+  producer.receive(api.Outcomes.create({ mark: Buffer.from("mark") }));
+  const forbidden = append("forbidden");
+  await setImmediate();
+  producer.expire(Infinity, () => fromCode(4, "no answer"));
+  const allowed = append("allowed");
+  await setImmediate();
+  producer.detach(fromCode(7, "forbidden"));
+  assert.equal(await forbidden, "UnknownOutcomeError");
+  assert.equal(await Promise.race([allowed, setImmediate("pending")]), "pending");
+});
+
 test("a failing event is parked, and an interrupted one is not", async () => {
   const [group, seen] = [unique(), new Set()];
   await client.append(`${group}/s`, ["bad", "interrupted", "last"]);

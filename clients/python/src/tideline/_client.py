@@ -208,7 +208,7 @@ class Tideline:
         """Follows one stream or service, or the `streams`, services (`prefix`) or `values` under a prefix.
 
         It starts `after` a cursor. Without one, it misses nothing that anyone writes after its first event, a PROGRESS
-        or SNAPSHOT that comes at once. Nor does it miss what this client appends to the streams after this call.
+        or SNAPSHOT that comes at once. Nor does it miss what this client writes to the streams after this call.
 
         Events come in order within each stream, service or key, once each, and with no gap but after a RESYNC.
         Once it has begun it outlasts any outage. It raises DATA_LOSS at lost records, until that loss is accepted.

@@ -23,7 +23,15 @@ from ._names import Address, Names
 from ._producer import Producer
 from ._standby import Standby
 from ._waiting import StartingLine, TimeSlice, Watchdog, ms_since, pause, wait
-from .tideline_pb2 import ConsumeRequest, Outcomes, ReadRequest, WatchRequest
+from .tideline_pb2 import (
+    AppendRequest,
+    ConsumeRequest,
+    DeleteStreamRequest,
+    Outcomes,
+    ReadRequest,
+    SetTimerRequest,
+    WatchRequest,
+)
 
 # The silence that a node is allowed. It doubles after each lap in which no node would do.
 SHORTEST_SILENCE, LONGEST_SILENCE = 0.4, 1.6
@@ -39,6 +47,9 @@ LONGEST_FAREWELL = 2
 WARN_AFTER = 5
 # A client keeps a standby once it has made so many calls in a second, or has a watch or a member.
 BUSY_CALLS = 3
+
+# The writes that give a stream an event, which a watch that has yet to start must not miss.
+_MAKES_EVENTS = AppendRequest, DeleteStreamRequest, SetTimerRequest
 
 log = logging.getLogger("tideline")
 
@@ -362,6 +373,11 @@ class Cluster:
         return self.names.after(self.addr, steps)
 
     async def call(self, method: str, request: Message, _: type[T], in_doubt: InDoubt = None, deadline: float = 0) -> T:
+        deadline = deadline or self.deadline()
+        if isinstance(request, _MAKES_EVENTS) and not await self.producer.await_release(request.stream, deadline):
+            raise self._timed_out(
+                self._trouble or TidelineError("UNAVAILABLE", "a watch of the stream had yet to start")
+            )
         return await self.repeat(lambda node, seconds: node.unary(method, request, seconds), in_doubt, deadline)
 
     async def repeat(

@@ -10,7 +10,8 @@ from . import tideline_pb2 as api
 from ._cluster import Cluster, closed_error, halted_error, handling, log
 from ._connection import Connection
 from ._errors import LeaseLostError, RetryAfter, TidelineError, may_resume
-from ._leeway import LEAVING_WAIT, allow, exclusive
+from ._exclusive import Exclusive
+from ._leeway import LEAVING_WAIT, allow
 from ._receipts import Receipts
 from ._waiting import pause, wait
 
@@ -365,7 +366,7 @@ class _Member:
             while rest.handled < len(batch.events) and self._may_work() and not self._draining.is_set():
                 event = batch.events[rest.handled]
                 event.attempt = 1 if rest.handled else batch.failures + 1  # An older node doesn't say.
-                with exclusive(lambda: self._valid_until - monotonic()):
+                with Exclusive(lambda: self._valid_until - monotonic(), self._expire):
                     await (self._on_resync if event.type == api.Event.RESYNC else self._handler)(event)
                 rest.handled += 1
                 await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.

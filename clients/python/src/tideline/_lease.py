@@ -2,7 +2,7 @@ import asyncio
 import contextlib
 import hashlib
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from copy import deepcopy
 from time import monotonic
 from typing import Self
@@ -55,6 +55,7 @@ class Lease:
         )
         self._updating = asyncio.Lock()
         self._ended = asyncio.Event()
+        self._on_end: Callable[[], None] = lambda: None
         self._renewal = Renewal(self._name, registration.ttl_ms / 1000, sent, self._end)
         cluster.keeper.add(self._renewal)
 
@@ -84,6 +85,7 @@ class Lease:
         self.error = self.error or why or LeaseLostError("CANCELLED", "the holder has ended the lease")
         self._cluster.keeper.remove(self._renewal)
         self._ended.set()
+        self._on_end()
 
     async def update(
         self, *, endpoint: str | None = None, meta: Mapping[str, str] | None = None, draining: bool | None = None

@@ -5,33 +5,20 @@ Any task may await any other, of any client, so every such lease in the process 
 """
 
 import asyncio
-import contextlib
 import math
-from collections.abc import Callable, Iterator
 from time import monotonic
+
+from ._exclusive import under_way
 
 # How long a contender or a member that gives up waits to have left, since its program may be about to exit.
 LEAVING_WAIT = 0.5
-
-_leases: dict[object, Callable[[], float]] = {}
-
-
-@contextlib.contextmanager
-def exclusive(remaining: Callable[[], float]) -> Iterator[None]:
-    """Marks work that must have stopped when no seconds are `remaining`."""
-    key = object()
-    _leases[key] = remaining
-    try:
-        yield
-    finally:
-        del _leases[key]
 
 
 async def allow(tidying: asyncio.Task[None], seconds: float = math.inf) -> None:
     """Waits up to so long for a task, but not once exclusive work must stop. The task goes on regardless."""
     deadline = monotonic() + seconds
     while not tidying.done():
-        left = min([deadline - monotonic(), *(remaining() for remaining in _leases.copy().values())])
+        left = min([deadline - monotonic(), *(work.remaining() for work in under_way.copy())])
         if left <= 0:
             return
         await asyncio.wait([tidying], timeout=left if left < math.inf else None)

@@ -1,14 +1,16 @@
 import asyncio
 import contextlib
 import uuid
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 
 from . import tideline_pb2 as api
 from ._cluster import Cluster
 from ._errors import LeaseLostError, TidelineError
+from ._exclusive import Exclusive
 from ._lease import Lease, register
-from ._leeway import LEAVING_WAIT, allow, exclusive
+from ._leeway import LEAVING_WAIT, allow
 from ._staleness import WatchedList
+from ._threaded import post
 from ._waiting import pause
 from ._watch import watch_registrations
 
@@ -27,19 +29,16 @@ class Lock:
     @property
     def held(self) -> bool:
         """Turns false for good before any other can hold the lock. It is right even if the event loop is blocked."""
-        if not self._lease.remaining and not self._lease.error:
+        if not self._lease.remaining:
+            self._lose()
+        return not self._lease.error
+
+    def _lose(self) -> None:
+        if not self._lease.error:
             self._lease.error = LeaseLostError(
                 "DEADLINE_EXCEEDED", f"the lock {self.fence.lock} has gone a TTL without a renewal"
             )
             self._lease.abandon()
-        return not self._lease.error
-
-    async def _lost(self) -> LeaseLostError:
-        while self.held:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._lease.remaining):
-                    await self._lease.ended()
-        return await self._lease.ended()
 
 
 @contextlib.asynccontextmanager
@@ -63,15 +62,50 @@ async def _until(failure: Callable[[], Awaitable[TidelineError]]) -> AsyncIterat
         watcher.cancel()
 
 
+@contextlib.contextmanager
+def _while_held(lock: Lock) -> Iterator[None]:
+    """Cancels the body once the lock is not held, and raises why."""
+    lease, loop, task = lock._lease, asyncio.get_running_loop(), asyncio.current_task()
+    assert task
+    cancellations, interrupted = task.cancelling(), False
+
+    def interrupt() -> None:
+        nonlocal interrupted
+        lock._lose()
+        interrupted = task.cancel()
+
+    def watch_clock() -> None:
+        nonlocal timer
+        if lock.held:
+            timer = loop.call_later(lease.remaining, watch_clock)
+        else:
+            body.stop()
+
+    body = Exclusive(lambda: lease.remaining, interrupt)
+    timer = loop.call_later(lease.remaining, watch_clock)
+    # Not at once: if the body itself is asking, and awaits no more, the cancellation would outlast it.
+    lease._on_end = lambda: post(loop, body.stop)
+    try:
+        with body:
+            yield
+    except asyncio.CancelledError:
+        if not interrupted or task.cancelling() > cancellations + 1:
+            raise
+    finally:
+        timer.cancel()
+        if interrupted:
+            task.uncancel()
+    if not lock.held:  # A body that has blocked the event loop, and not awaited since, could not be cancelled.
+        assert lease.error
+        raise lease.error
+
+
 @contextlib.asynccontextmanager
 async def hold(cluster: Cluster, name: str, ttl_ms: int, value: str) -> AsyncIterator[Lock]:
     async with await _acquire(cluster, name, ttl_ms, value) as lease:
         lock = Lock(name, lease)
-        async with _until(lock._lost):
-            with exclusive(lambda: lease.remaining):
-                yield lock
-        if not lock.held:  # A body that has blocked the event loop, and not awaited since, could not be cancelled.
-            raise await lease.ended()
+        with _while_held(lock):
+            yield lock
 
 
 async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Lease:
@@ -113,10 +147,11 @@ async def _leave_queue(registering: Awaitable[Lease]) -> None:
 
 async def _await_turn(cluster: Cluster, name: str, lease: Lease) -> None:
     """Returns once the lease is first in the queue, and is not at risk."""
-    async with _until(lease.ended), contextlib.aclosing(watch_lock(cluster, name)) as queues:
-        async for queue in queues:
-            if queue and queue[0].token == lease.incarnation:
-                break
+    async with _until(lease.ended):
+        async with contextlib.aclosing(watch_lock(cluster, name)) as queues:
+            async for queue in queues:
+                if queue and queue[0].token == lease.incarnation:
+                    break
         while not lease.remaining:
             await pause()
 

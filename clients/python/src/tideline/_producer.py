@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from time import monotonic
 
 from ._errors import RefusedError, TidelineError, from_code, invalid, unknown
+from ._waiting import wait
 from .tideline_pb2 import AppendManyRequest, AppendRequest, Outcomes, WriteResponse
 
 # How far a new sequence may be above the floor. Further ahead, a shard might forget an append that is resent.
@@ -59,12 +60,15 @@ class Producer:
         self._mark = b""
         self._changed = asyncio.Event()
         self._holds: Counter[Hold] = Counter()
+        self._released = asyncio.Event()
         # The appends that wait for holds, oldest first.
         self._held: deque[tuple[_Append, set[Hold]]] = deque()
         self._unsent: deque[_Append] = deque()
         # The present call's appends that have no outcome, by their index in it, oldest first.
         self._sent: OrderedDict[int, _Append] = OrderedDict()
         self._next_index = 0
+        # Up to two streams of the present call's appends whose time has run out. One may be why the call ends.
+        self._overdue: set[str] = set()
         # The bound on _sent, and what it was when the call began.
         self._window = SEQUENCE_WINDOW
         self._first_window = FIRST_WINDOW
@@ -86,7 +90,7 @@ class Producer:
         else:
             self.pending_bytes += size + APPEND_OVERHEAD
             append = _Append(request, size, monotonic() + self._timeout, outcome)
-            if self._holds and (holds := {covers for covers in self._holds if covers(request.stream)}):
+            if self._holds and (holds := self._holds_on(request.stream)):
                 self._held.append((append, holds))
             else:
                 self._unsent.append(append)
@@ -110,6 +114,19 @@ class Producer:
                 else:
                     self._held.append((append, holds))
             self._changed.set()
+            self._released.set()
+
+    def _holds_on(self, stream: str) -> set[Hold]:
+        return {covers for covers in self._holds if covers(stream)}
+
+    async def await_release(self, stream: str, deadline: float) -> bool:
+        """Has a write that goes another way wait as an append would. It returns False if the deadline comes first."""
+        holds = self._holds_on(stream)
+        while not self._holds.keys().isdisjoint(holds):
+            if monotonic() >= deadline:
+                return False
+            await wait(self._released, deadline - monotonic())
+        return True
 
     def receive(self, message: Outcomes) -> None:
         self._mark = message.mark or self._mark
@@ -127,7 +144,8 @@ class Producer:
 
     def detach(self, why: TidelineError) -> None:
         """Follows the end of a call. What it left without an outcome goes first on the next, in the same order."""
-        streams = {append.request.stream for append in self._sent.values()}
+        streams = {append.request.stream for append in self._sent.values()} | self._overdue
+        self._overdue = set()
         self._unsent.extendleft(reversed(self._sent.values()))
         self._sent.clear()
         self._next_index = 0
@@ -165,7 +183,10 @@ class Producer:
             message = f"{error.message}, while a watch of the stream had yet to start"
             self._give_up(self._held.popleft()[0], TidelineError(error.code, message))
         while self._sent and self._oldest().deadline + GRACE <= time:
-            self._give_up(self._sent.popitem(last=False)[1], why())
+            append = self._sent.popitem(last=False)[1]
+            if len(self._overdue) < 2:
+                self._overdue.add(append.request.stream)
+            self._give_up(append, why())
         while self._unsent and self._unsent[0].deadline <= time:
             self._give_up(self._unsent.popleft(), why())
 
@@ -195,8 +216,8 @@ class Producer:
 
     async def next_message(self) -> AppendManyRequest:
         """Waits until some appends may be sent, and counts them as sent."""
-        if (wait := self._next_at - monotonic()) > 0:
-            await asyncio.sleep(wait)
+        if (spacing := self._next_at - monotonic()) > 0:
+            await asyncio.sleep(spacing)
         while not (self._mark and self._unsent and self._may_send(self._unsent[0], self._oldest())):
             self._changed.clear()
             await self._changed.wait()
