@@ -28,6 +28,6 @@ The first form of this hung in `close` once in 30 runs against a node that refus
 
 **Cost.** One more open call for each Python client. A node of 0.4.0 sends the pulse on both, and a busy loop behind it fares as before.
 
-**Left.** A loop still takes about 2.5 turns for each message of outcomes, and appends to different shards may each get their own. At a second a turn, that is room for about a dozen such appends within their 30 s.
+A loop still took about 2.5 turns for each message of outcomes, until [a later fix](busy-python-client-stops-for-good.md).
 
 **Tests.** `test_a_busy_event_loop_gets_to_an_outcome_in_a_few_turns` and `TestAQuietPipelineSendsOnlyWhatIsNew` failed before. The tester's script, whose loop takes a second a turn through a rolling restart, passes.

@@ -17,6 +17,6 @@
 
 With it, the script kept all eight leases in each language, in one run each. The least that any in Node.js had left was 4.5 s.
 
-**What is left.** A group's member still acknowledges and resumes on the program's loop. One that is too slow for that loses its membership, and joins again: events are repeated, and none is lost. A worker takes seconds to start on a machine that has a dozen times its share of work, and a first renewal that needed six tries there came too late in most runs. Python's thread also needs the interpreter's lock, so one long call of an extension that keeps the lock stops it.
+**What is left.** The thread [now renews members too](blocking-handlers-end-their-member.md), but they resume on the program's loop. One that is too slow for that when its node fails loses its membership, and joins again: events are repeated, and none is lost. A worker takes seconds to start on a machine that has a dozen times its share of work, and a first renewal that needed six tries there came too late in most runs. Python's thread also needs the interpreter's lock, so one long call of an extension that keeps the lock stops it.
 
 **Test.** `TestPackages`, "slow loop". Each renewal there takes four tries, and the loop then hangs.

@@ -20,6 +20,7 @@ from tideline import (
     Event,
     LeaseLostError,
     RefusedError,
+    RetryAfter,
     Tideline,
     Tracing,
     UnknownOutcomeError,
@@ -29,7 +30,7 @@ from tideline import (
 from tideline._clock import NodeClock
 from tideline._cluster import Cluster
 from tideline._connection import Connection
-from tideline._errors import from_code
+from tideline._errors import SilenceError, from_code
 from tideline._producer import Producer
 from tideline._threaded import ThreadedConnection
 
@@ -50,6 +51,15 @@ async def main(group, ending):
     elif ending == "cancel":
         member.cancel()
 asyncio.run(main(*sys.argv[1:]))"""
+
+EXITING_MEMBER = """import asyncio, signal, sys, tideline
+async def handle(event):
+    signal.raise_signal(signal.SIGTERM) if sys.argv[2] == "signal" else sys.exit(3)
+async def main(group):
+    async with tideline.Tideline(timeout=60) as client:
+        await client.consume(group, f"{group}/", handle, park_after=1)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
+asyncio.run(main(sys.argv[1]))"""
 
 LAST_WORDS = """import asyncio, tideline
 async def main():
@@ -101,6 +111,29 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         while not (found := await self.client.get(key)) or found.value != value.encode():
             with contextlib.suppress(UnknownOutcomeError):
                 await self.client.put(key, value, fence=fence)
+
+    def join(self, handler, **options):
+        """Starts a member of the group that has this test's name."""
+        member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handler, **options))
+        self.addAsyncCleanup(asyncio.wait, [member])
+        self.addCleanup(member.cancel)
+        return member
+
+    async def group(self):
+        return (await self.client.call("Groups", api.GroupsRequest(group=self.name), api.GroupsResponse)).groups[0]
+
+    def count_turns(self, seconds=0):
+        """Has each turn of the loop take so long, and returns a list that grows by one in each."""
+        turns = []
+
+        async def compute():
+            while True:
+                time.sleep(seconds)  # noqa: ASYNC251
+                turns.append(None)
+                await asyncio.sleep(0)
+
+        self.addCleanup(asyncio.create_task(compute()).cancel)
+        return turns
 
     async def test_a_trace_goes_from_an_append_or_a_timer_to_its_handler(self):
         name, trace, seen, done = f"python/{uuid.uuid4()}", contextvars.ContextVar("trace"), {}, asyncio.Event()
@@ -681,7 +714,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
             def lapse():
                 [running] = self.client._cluster.members
-                running._valid_until = 0
+                running._lease.valid_until = 0
                 running._report = lambda *_, **__: asyncio.sleep(0.01, True)
 
             async def handle(_):
@@ -972,7 +1005,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_member_leaves_if_its_own_handler_closes_the_client(self):
         unary = Connection.unary
-        self.enterContext(mock.patch("tideline._cluster.LONGEST_FAREWELL", 600))
+        self.enterContext(mock.patch("tideline._cluster.LONGEST_LEAVE", 600))
         self.enterContext(mock.patch("tideline._group.LEAVE_TIMEOUT", 120))
 
         async def note_leaves(node, method, request, *rest):
@@ -1043,6 +1076,193 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         with mock.patch.object(Connection, "unary", lapse), self.assertRaisesRegex(RefusedError, "reset or deleted"):
             await asyncio.wait_for(self.client.consume(self.name, f"{self.name}/", mock.AsyncMock()), 60)
+
+    async def test_a_retry_after_is_found_in_a_group_or_a_cause_and_takes_a_timedelta(self):
+        unary, delays = Connection.unary, asyncio.Queue()
+
+        async def note(node, method, request, *rest):
+            for failure in request.failures if method == "Acknowledge" else ():
+                if not failure.interrupted:
+                    delays.put_nowait(failure.retry_after_ms)
+            return await unary(node, method, request, *rest)
+
+        async def handle(event):
+            if event.data == b"group":
+                raise ExceptionGroup("steps", [RetryAfter(1), ExceptionGroup("inner", [RetryAfter(1000)])])
+            if event.data == b"cause":
+                raise OSError("busy") from RetryAfter(2000)
+            raise RetryAfter(timedelta(seconds=3000))
+
+        await asyncio.gather(*(self.client.append(f"{self.name}/{kind}", kind) for kind in ("group", "cause", "delta")))
+        with mock.patch.object(Connection, "unary", note), self.assertLogs("tideline"):
+            self.join(handle)
+            seen = set()
+            while len(seen) < 3 and 0 not in seen:
+                seen.add(await asyncio.wait_for(delays.get(), 120))
+        self.assertEqual(seen, {1_000_000, 2_000_000, 3_000_000})
+
+    async def test_a_handler_that_exits_has_failed_unless_a_signal_has_made_it(self):
+        async def parked_after(cause):
+            quiet = asyncio.subprocess.DEVNULL
+            program = await asyncio.create_subprocess_exec(
+                sys.executable, "-c", EXITING_MEMBER, self.name, cause, stderr=quiet
+            )
+            self.assertEqual(await program.wait(), 3)
+            parked = await self.client.call("Parked", api.ParkedRequest(group=self.name), api.ParkedResponse)
+            return [event.error for event in parked.events]
+
+        await self.client.append(f"{self.name}/s", "a", "b", "c")
+        self.assertEqual(await parked_after("signal"), [])
+        # A slow machine may miss a leave now and then.
+        self.assertEqual((await parked_after("exit") or await parked_after("exit"))[:1], ["SystemExit(3)"])
+
+    async def test_a_finished_task_is_reported_before_the_rest_of_its_batch(self):
+        begun = asyncio.Event()
+
+        async def handle(event):
+            begun.set()
+            await asyncio.sleep(0.11 if event.data == b"finished" else 600)
+
+        await self.client.append(f"{self.name}/s", "finished", "running", "waiting")
+        self.join(handle)
+        async with asyncio.timeout(60):
+            await begun.wait()
+            while (await self.group()).lag.events != 2:  # noqa: ASYNC110 (only the cluster can tell)
+                await asyncio.sleep(0.05)
+
+    async def test_a_member_leaves_through_another_call_if_its_node_is_silent(self):
+        unary, silent = Connection.unary, []
+
+        async def cut_off(node, method, request, seconds):
+            if method == "Acknowledge" and request.leave and not silent:
+                silent.append(node)
+                await asyncio.sleep(seconds)
+                raise from_code(4, "no answer")
+            return await unary(node, method, request, seconds)
+
+        async def handle(_):
+            member.cancel()
+
+        async def has_left():
+            await client.append(f"{self.name}/s", "x")
+            await asyncio.wait([member])
+            await client.close()
+            return not (await self.group()).members
+
+        with mock.patch.object(Connection, "unary", cut_off):
+            for _ in range(3):  # A slow machine may miss a leave now and then.
+                client, self.name, silent = Tideline(timeout=60), f"python/{uuid.uuid4()}", []
+                member = asyncio.create_task(client.consume(self.name, f"{self.name}/", handle, ttl=600))
+                if await has_left():
+                    return
+        self.fail("the member has not left")
+
+    async def test_handlers_that_block_do_not_add_up_in_one_turn(self):
+        streams, begun_in, done = 16, [], asyncio.Event()
+
+        async def handle(_):
+            begun_in.append(len(turns))
+            time.sleep(0.02)  # noqa: ASYNC251
+            if len(begun_in) == 3 * streams:
+                done.set()
+
+        await asyncio.gather(*(self.client.append(f"{self.name}/{i}", "a", "b", "c") for i in range(streams)))
+        turns = self.count_turns()
+        self.join(handle)
+        await asyncio.wait_for(done.wait(), 120)
+        self.assertEqual(len(set(begun_in)), len(begun_in))
+
+    async def test_a_thread_keeps_the_lease_of_a_member_whose_loop_is_slow(self):
+        unary, begun = Connection.unary, asyncio.Event()
+
+        async def never_in_time(node, method, request, *rest):
+            if method == "Acknowledge" and begun.is_set() and not request.drain:
+                await asyncio.wait([extended])
+            return await unary(node, method, request, *rest)
+
+        async def handle(_):
+            begun.set()
+
+        extended = asyncio.Future()
+        await self.client.append(f"{self.name}/s", "x")
+        with mock.patch.object(Connection, "unary", never_in_time):
+            self.join(handle, ttl=30)
+            await begun.wait()
+            [member], began = self.client._cluster.members, time.monotonic()
+            time.sleep(1.2)  # noqa: ASYNC251
+            while member._may_work() and member._lease.valid_until < began + 31:  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+            extended.set_result(None)
+        self.assertTrue(member._may_work())
+
+    async def test_a_member_takes_no_more_batches_than_a_node_would_resume_it_with(self):
+        unary, handled, lost = Connection.unary, [], asyncio.Event()
+
+        async def lose_answers(node, method, request, *rest):
+            answer = await unary(node, method, request, *rest)
+            if method != "Acknowledge" or not request.ids or lost.is_set():
+                return answer
+            [member] = self.client._cluster.members
+            await asyncio.sleep(0.2)
+            in_hand.append(len(member._receipts.to_resume().in_hand))
+            if len(in_hand) == 4:
+                lost.set()
+            raise from_code(14, "the answer is lost")
+
+        async def handle(event):
+            handled.append(event.stream)
+
+        in_hand = []
+        await asyncio.gather(*(self.client.append(f"{self.name}/{i}", "x") for i in range(8)))
+        with mock.patch.object(Connection, "unary", lose_answers):
+            member = self.join(handle, concurrency=1, ttl=600)
+            async with asyncio.timeout(120):
+                while len(set(handled)) < 8 and not member.done():  # noqa: ASYNC110
+                    await asyncio.sleep(0.05)
+        self.assertLessEqual(max(in_hand), 2)
+        self.assertFalse(member.done())
+
+    async def test_silent_watches_share_their_connections_and_give_them_up(self):
+        tries, nodes = dict.fromkeys((f"{self.name}/{i}" for i in range(200)), 0), set()
+
+        async def silent_twice(node, request, _):
+            nodes.add(node)
+            tries[request.stream] += 1
+            if tries[request.stream] <= 2:
+                raise SilenceError("UNAVAILABLE", "silent")
+            yield [Event(type=Event.PROGRESS)]
+
+        with mock.patch.object(Connection, "watch", silent_twice):
+            watches = [self.client.watch(stream, since="oldest") for stream in tries]
+            await asyncio.gather(*map(anext, watches))
+            self.assertLess(len(nodes), 20)
+            for watch in watches:
+                await watch.aclose()
+        async with asyncio.timeout(60):
+            while sum(node.is_open for node in nodes) > 1:  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+
+    async def test_a_slow_loop_does_not_stop_when_many_operations_complete_in_one_turn(self):
+        await self.client.get(self.name)
+        turns, taken = self.count_turns(0.03), []
+        while len(taken) < 3 and min(taken, default=math.inf) > 100:  # A slow machine may delay one.
+            before = len(turns)
+            await asyncio.gather(*(self.client.get(self.name) for _ in range(400)))
+            taken.append(len(turns) - before)
+        self.assertLessEqual(min(taken), 100)
+
+    async def test_a_slow_loop_reads_many_messages_in_one_turn(self):
+        node = self.client._cluster.dial((await self.client._cluster.current(math.inf)).addr)
+        turns, taken = self.count_turns(0.1), []
+        with node.pulse() as call:
+            while len(taken) < 5 and min(taken, default=math.inf) > 20:  # A slow machine may delay some.
+                await node.read(call)
+                await asyncio.sleep(2)  # Some 25 pulses are unread by now.
+                before = len(turns)
+                for _ in range(20):
+                    await node.read(call)
+                taken.append(len(turns) - before)
+        self.assertLessEqual(min(taken), 20)
 
     async def test_a_timer_is_set_replaced_listed_and_cancelled_and_fires_with_its_headers(self):
         client, stream, far = self.client, self.name, datetime(2999, 1, 1, tzinfo=UTC)

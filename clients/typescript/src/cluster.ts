@@ -5,6 +5,7 @@ import type { Metadata, ServiceError } from "@grpc/grpc-js";
 import { NodeClock } from "./clock.js";
 import type { Config } from "./config.js";
 import { Connection, historyIn, type Method, prepare, type Request, type Response } from "./connection.js";
+import { Detours } from "./detours.js";
 import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
 import type { Outcomes } from "./generated/tideline.js";
 import { type Address, Names } from "./names.js";
@@ -20,8 +21,12 @@ const LONGEST_SILENCE = 1600;
 const SETTLED_AFTER = 10_000;
 /** How long a node keeps a caller that waits for a shard beyond its reach. */
 const STRANDED_AFTER = 1000;
-/** How long closing waits for members to leave, and for what is being deregistered. The rest expires. */
+/** How long closing waits for what is being deregistered. The rest expires. */
 const LONGEST_FAREWELL = 2000;
+/** It waits for longer while a member leaves, even between two nodes, or the member's finished work would be repeated. */
+export const LONGEST_LEAVE = 6000;
+/** An old reading of the event loop's lag counts for half after so long. */
+const LAG_HALF_LIFE = 3000;
 /** A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long. */
 const WARN_AFTER = 5000;
 /** A client keeps a standby once it has made so many calls in a second, or has a watch, a lease or a member. */
@@ -52,16 +57,20 @@ export class Cluster {
   readonly names: Names;
   readonly renewals: Renewals;
   readonly standby = new Standby(this);
+  readonly detours = new Detours(this);
   /** Each is given the name of a node that the other nodes have found silent. */
   readonly onSilence = new Set<(node: string) => void>();
   /** The calls and appends of the present second. */
   calls = 0;
+  /** How late a timer has lately been, which is about a turn of the event loop. */
+  lag = 0;
   /** The address that the client is at, or is trying, and its connection while the node has a pulse. */
   addr?: Address;
   node?: Connection;
   readonly #life = new AbortController();
   readonly #closing = new AbortController();
   readonly #farewells = new Set<Promise<unknown>>();
+  #members = 0;
   readonly starting = new StartingLine();
   readonly timeSlice = new TimeSlice();
   /** Ends the present visit. */
@@ -102,10 +111,23 @@ export class Cluster {
     void work.catch(() => undefined).then(() => this.#farewells.delete(work));
   }
 
+  /** Has closing wait for a member. */
+  awaitLeave(running: Promise<unknown>): void {
+    this.#members++;
+    void running.catch(() => undefined).then(() => this.#members--);
+  }
+
+  /** Adds the time that a call takes in this event loop to that which a node may take. */
+  allow(ms: number): number {
+    return ms + 4 * this.lag;
+  }
+
   async close(): Promise<void> {
-    const deadline = now() + LONGEST_FAREWELL;
+    const began = now();
     this.#closing.abort(new RefusedError("CANCELLED", "the client is closed"));
-    while (this.#farewells.size > 0 && this.node && now() < deadline) await pause(5);
+    const awaitsMember = () => this.#members > 0 && now() - began < this.allow(LONGEST_LEAVE);
+    while (awaitsMember() || (this.#farewells.size > 0 && this.node && now() - began < LONGEST_FAREWELL))
+      await pause(5);
     this.#life.abort(this.closing.reason);
   }
 
@@ -123,9 +145,12 @@ export class Cluster {
     let sweeps = 0;
     let sweptAt = now();
     const sweeper = setInterval(() => {
-      this.renewals.noteTurn(now() - sweptAt);
+      const passed = now() - sweptAt;
+      this.lag = Math.max(this.lag * 0.5 ** (passed / LAG_HALF_LIFE), passed - SWEEP_EVERY);
+      this.renewals.noteTurn(passed);
       sweptAt = now();
       this.producer.expire(now(), () => this.#timedOut());
+      this.detours.sweep();
       if ((this.calls >= BUSY_CALLS || this.renewals.hasLeases) && this.node) this.standby.start();
       if (sweeps++ % (1000 / SWEEP_EVERY) === 0) this.calls = 0;
     }, SWEEP_EVERY);
@@ -152,6 +177,7 @@ export class Cluster {
       if (failures % Math.max(this.names.addresses.length, 3) === 0) silence = Math.min(2 * silence, LONGEST_SILENCE);
     }
     clearInterval(sweeper);
+    this.detours.sweep();
     this.producer.expire(Infinity, () => this.closed.reason as TidelineError);
   }
 

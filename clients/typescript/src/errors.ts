@@ -105,7 +105,22 @@ export function lastAnswer(error: unknown): unknown {
   return error instanceof UnknownOutcomeError ? error.cause : error;
 }
 
-/** A handler throws this to have its event tried again no sooner than `ms`, up to an hour. It counts as a failure. */
+/** The longest delay that an error, its causes and the errors that it aggregates ask for, or 0. */
+export function retryAfterMs(error: unknown): number {
+  let longest = 0;
+  const errors = new Set([error]);
+  for (const one of errors) {
+    if (one instanceof RetryAfter) longest = Math.max(longest, one.ms);
+    if (one instanceof Error) errors.add(one.cause);
+    if (one instanceof AggregateError) for (const each of one.errors) errors.add(each);
+  }
+  return longest;
+}
+
+/**
+ * A handler throws this to have its event tried again no sooner than `ms`, up to an hour. It counts as a failure.
+ * It is also found in an AggregateError, or as the cause of another error.
+ */
 export class RetryAfter extends Error {
   override readonly name = "RetryAfter";
   readonly ms: number;

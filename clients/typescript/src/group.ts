@@ -2,19 +2,22 @@ import { setMaxListeners } from "node:events";
 import { setImmediate } from "node:timers/promises";
 import { inspect } from "node:util";
 
-import type { Cluster } from "./cluster.js";
+import { type Cluster, LONGEST_LEAVE } from "./cluster.js";
 import { Connection, prepare, type Request } from "./connection.js";
-import { asLoss, hasCode, LeaseLostError, RetryAfter, TidelineError } from "./errors.js";
+import { asLoss, hasCode, LeaseLostError, RetryAfter, retryAfterMs, TidelineError } from "./errors.js";
 import type { Batch, ConsumeRequest_Resume as Resume, Event } from "./generated/tideline.js";
+import { Validity } from "./keeper.js";
 import { DEFAULT_TTL } from "./lease.js";
 import { uint32, uint64 } from "./numbers.js";
 import { Receipts } from "./receipts.js";
+import { Renewal } from "./renewals.js";
 import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
 import { mayResume } from "./watch.js";
 
-/** How long a node has to take a new member in, and to let one go. */
+/** How long a node has to take a new member in. */
 const JOIN_TIMEOUT = 10_000;
-const LEAVE_TIMEOUT = 2000;
+/** A batch that has been in hand for so long is given back after its present event, since only that reports its progress. */
+const LONGEST_UNREPORTED = 100;
 /** The least time that a node has to answer a member which could go on at another. */
 const LEAST_PATIENCE = 250;
 /** A member that can't acknowledge waits twice as long each time before it joins again, until one has lasted for STEADY. */
@@ -87,7 +90,7 @@ export async function consume(
       cluster.standby.start();
       const began = now();
       const running = member.run({ ...request, generation, ...cluster.date(asked) });
-      cluster.farewell(running);
+      cluster.awaitLeave(running);
       const why = await running;
       joined ||= member.joined;
       // The next member must not make the group anew.
@@ -118,7 +121,8 @@ class Member {
   /** Aborts when the work that has begun must stop too. */
   readonly #work = new AbortController();
   readonly #changed = new Condition();
-  readonly #receipts = new Receipts();
+  readonly #receipts: Receipts;
+  readonly #ttl: number;
   /** The call's own connection, which the member keeps when the client leaves a node. It is unset between calls. */
   #connection?: Connection;
   #name = "";
@@ -131,7 +135,11 @@ class Member {
   #resumePause = RETRY_PAUSE;
   /** Set once no node has the member, or can be given it. */
   #lost = false;
-  #validUntil = 0;
+  readonly #validity = new Validity();
+  /** Set once an Acknowledge of this event loop's has been answered. */
+  #hasAcknowledged = false;
+  /** What the thread that helps a slow loop renews. */
+  #renewal?: Renewal;
   #expiry?: NodeJS.Timeout;
   #drained?: NodeJS.Timeout;
   #running = 0;
@@ -144,6 +152,8 @@ class Member {
     private readonly options: ConsumeOptions,
   ) {
     setMaxListeners(0, this.#draining.signal, this.#work.signal);
+    this.#receipts = new Receipts(options.concurrency || 32);
+    this.#ttl = options.ttlMs || DEFAULT_TTL;
   }
 
   get joined(): boolean {
@@ -152,7 +162,7 @@ class Member {
 
   /** One that has never acknowledged has nothing to keep, and may fail alike at every node. */
   get #resumable(): boolean {
-    return this.#portable && this.#validUntil > 0;
+    return this.#portable && this.#hasAcknowledged;
   }
 
   /** Returns why the member has ended, once no handler runs. */
@@ -162,9 +172,10 @@ class Member {
     await this.#join(request);
     // This goes on while handlers finish, or their streams could pass to another member under them.
     for (let leaveBy = Infinity; !this.#lost && now() < leaveBy;) {
-      if (this.#isOver()) leaveBy = Math.min(leaveBy, now() + LEAVE_TIMEOUT);
+      if (this.#isOver()) leaveBy = Math.min(leaveBy, now() + this.cluster.allow(LONGEST_LEAVE));
       await (this.#connection ? this.#report(this.#connection, leaveBy) : this.#resume(request, leaveBy));
     }
+    this.#setRenewal(undefined);
     while (this.#running > 0) await this.#changed.wait(Infinity);
     for (const unhook of unhooks) unhook();
     this.cluster.onSilence.delete(this.#flee);
@@ -175,7 +186,7 @@ class Member {
   }
 
   async #join(request: Request<"consume">): Promise<void> {
-    this.#expireIn(JOIN_TIMEOUT);
+    this.#checkLeaseIn(this.cluster.allow(JOIN_TIMEOUT));
     this.#call(request);
     while (!this.joined && !this.#taking.signal.aborted) {
       await this.#changed.wait(1000);
@@ -196,7 +207,8 @@ class Member {
     this.#resumedAt = now();
     this.#resumePause = Math.min(1.5 * this.#resumePause, LEAST_PATIENCE);
     const resume: Resume = { member: this.#name, term: ++this.#term, ...this.#receipts.toResume() };
-    const deadline = Math.min(now() + this.#patience(JOIN_TIMEOUT, 2), leaveBy);
+    const longest = leaveBy < Infinity ? LONGEST_LEAVE / 3 : JOIN_TIMEOUT;
+    const deadline = Math.min(now() + this.#patience(longest, 2), leaveBy);
     const call = this.#call({ ...request, generation: this.generation, resume });
     while (!call.answered && this.#connection && now() < deadline) await this.#changed.wait(deadline - now());
     if (!call.answered) this.#hangUp();
@@ -204,21 +216,24 @@ class Member {
 
   /** Sends one Acknowledge, and waits until the next is due. */
   async #report(connection: Connection, leaveBy: number): Promise<void> {
-    const ttl = this.options.ttlMs || DEFAULT_TTL;
+    const [ttl, { lag }] = [this.#ttl, this.cluster];
     const interval = Math.min(ttl / 4, 2000);
     const [sent, leave, drain] = [now(), leaveBy < Infinity, this.#taking.signal.aborted];
     const outcomes = this.#receipts.toAcknowledge();
+    let timeout = leave ? leaveBy - sent : this.cluster.allow(2 * interval);
+    if (this.#resumable)
+      timeout = Math.min(timeout, leave ? this.#patience(LONGEST_LEAVE / 3, 3) : this.#patience(2 * interval, 4));
     try {
       const call = prepare("acknowledge", { member: this.#name, ...outcomes, leave, drain });
-      const timeout = leave ? leaveBy - sent : this.#resumable ? this.#patience(2 * interval, 4) : 2 * interval;
       const { validMs } = await connection.unary(call, timeout);
       if (leave) {
         this.#lost = true;
         return;
       }
       this.#receipts.acknowledged(outcomes);
-      this.#validUntil = Math.max(this.#validUntil, sent + validMs);
-      this.#expireIn(Math.max(this.#validUntil - now(), 0));
+      this.#hasAcknowledged = true;
+      this.#validity.extend(sent + validMs);
+      this.#checkLeaseIn(this.#validity.remainingMs);
       this.#changed.notify();
       // The node is late in renewing the lease, and the client has found another.
       const elsewhere = this.cluster.node && this.cluster.node !== this.via;
@@ -227,18 +242,31 @@ class Member {
       // The call may have ended by now, with a better reason.
       await pause(RETRY_PAUSE);
       if (connection !== this.#connection) return;
+      // This loop has been blocked meanwhile, and the node may be well.
+      if (hasCode(error, "DEADLINE_EXCEEDED") && this.cluster.lag > lag + timeout / 8) return;
       if (this.#resumable && (mayResume(error, true) || hasCode(error, "NOT_FOUND"))) this.#hangUp();
       else if (leave || !mayResume(error, true)) this.#lose(error);
       return;
     }
     const idle = !this.#receipts.hasOutcomes() && drain === this.#taking.signal.aborted && !this.#isOver();
-    if (idle && this.#connection) await this.#changed.wait(interval);
+    // What the lease has left must outlast a block of half the TTL.
+    if (idle && this.#connection) await this.#changed.wait(Math.min(ttl / 8, interval));
   }
 
   /** How long a node may take, so that the lease has time left for another. */
   #patience(longest: number, parts: number): number {
-    const left = this.#validUntil - now();
-    return left > 0 ? Math.min(Math.max(left / parts, LEAST_PATIENCE), longest) : longest;
+    const left = this.#validity.remainingMs;
+    return this.cluster.allow(left > 0 ? Math.min(Math.max(left / parts, LEAST_PATIENCE), longest) : longest);
+  }
+
+  /** An Acknowledge takes several turns of this loop. One from the thread that helps a slow loop takes one. */
+  #setRenewal(member: string | undefined): void {
+    const { keeper } = this.cluster.renewals;
+    if (this.#renewal) keeper?.remove(this.#renewal);
+    if (member === undefined) return;
+    // An answer may be valid for only two thirds of the TTL, so the thread renews as if that were shorter.
+    this.#renewal = new Renewal({ member, validity: this.#validity.shared }, this.#ttl / 2, now(), () => undefined);
+    keeper?.note(this.#renewal);
   }
 
   #isOver(): boolean {
@@ -269,16 +297,15 @@ class Member {
     this.#end(hasCode(why, "NOT_FOUND") ? new LeaseLostError("NOT_FOUND", "the member has ended") : why);
   }
 
-  readonly #expire = () => this.#end(new LeaseLostError("DEADLINE_EXCEEDED", "the member's lease is at risk"));
-
-  #expireIn(ms: number): void {
+  #checkLeaseIn(ms: number): void {
     clearTimeout(this.#expiry);
-    this.#expiry = setTimeout(this.#expire, ms);
+    this.#expiry = setTimeout(() => this.#mayWork() && this.#checkLeaseIn(this.#validity.remainingMs), ms);
   }
 
   /** It reads the clock, since the timer is late if the event loop has been blocked. */
   #mayWork(): boolean {
-    if (now() >= this.#validUntil) this.#expire();
+    if (this.#validity.remainingMs === 0)
+      this.#end(new LeaseLostError("DEADLINE_EXCEEDED", "the member's lease is at risk"));
     return !this.#work.signal.aborted;
   }
 
@@ -313,8 +340,13 @@ class Member {
         this.#name = batch.member;
         this.#nodeName = batch.node;
         this.generation = batch.generation;
+        if (!this.#lost) this.#setRenewal(batch.member);
         this.#changed.notify();
-        while (this.#validUntil === 0 && !this.#lost) await this.#changed.wait(Infinity, this.#work.signal);
+        while (!this.#hasAcknowledged && !this.#lost) await this.#changed.wait(Infinity, this.#work.signal);
+      }
+      while (batch.events.length > 0 && this.#receipts.isFull) {
+        await this.#changed.wait(Infinity);
+        if (connection !== this.#connection) return;
       }
       // An older node doesn't drain, and would send again at once what is given back.
       if (batch.events.length > 0 && (this.#portable || !this.#taking.signal.aborted)) void this.#handle(batch);
@@ -327,8 +359,12 @@ class Member {
     this.#running++;
     this.#receipts.take(batch);
     try {
+      let reportBy = Infinity;
       for (const event of events) {
-        if (!this.#mayWork() || this.#taking.signal.aborted) break;
+        // Handlers that block would otherwise add up in one turn of the event loop.
+        for (let slice; now() < reportBy && (slice = this.cluster.timeSlice.check());) await slice;
+        if (!this.#mayWork() || this.#taking.signal.aborted || now() >= reportBy) break;
+        if (rest.handled === 0) reportBy = now() + LONGEST_UNREPORTED;
         const failed = rest.handled === 0 ? failures : 0;
         const signals = { signal: this.#work.signal, draining: this.#draining.signal };
         if (event.type === "RESYNC") await (this.options.onResync ?? warn)(event);
@@ -340,8 +376,8 @@ class Member {
       // An interruption is no fault of the event's.
       rest.interrupted = !this.#mayWork() || isAbort(error, this.#draining.signal);
       rest.error = (error instanceof Error ? String(error) : inspect(error)).slice(0, 1000);
-      if (error instanceof RetryAfter) rest.retryAfterMs = error.ms;
-      else if (!rest.interrupted)
+      rest.retryAfterMs = retryAfterMs(error);
+      if (!rest.interrupted && !(error instanceof RetryAfter))
         process.emitWarning(`an event of ${events[0].stream} has failed: ${rest.error}`, "TidelineWarning");
     }
     this.#receipts.finish(rest);

@@ -19,7 +19,7 @@ const ids = new WeakMap<Renewal, number>();
 const renewed: FromKeeper = [];
 let turned = -Infinity;
 
-const { renewals } = new Cluster(config, {
+const { renewals, names } = new Cluster(config, {
   mayRenew: (lease) => turned >= lease.renewed + TURN_AFTER * lease.ttlMs,
   hasRenewed(lease) {
     const isFirst = renewed.push([ids.get(lease) ?? 0, lease.renewed + CLOCK_OFFSET]) === 1;
@@ -30,6 +30,7 @@ const { renewals } = new Cluster(config, {
 parentPort?.on("message", (message: ToKeeper) => {
   if ("turned" in message) {
     turned = message.turned - CLOCK_OFFSET;
+    if (message.members) names.learn(message.members);
     return noteHistory(config.metadata, message.history);
   }
   const old = leases.get(message.id);

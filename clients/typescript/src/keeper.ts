@@ -1,7 +1,6 @@
 import { Worker } from "node:worker_threads";
 
 import type { Config, Trust } from "./config.js";
-import type { LeaseRequest } from "./generated/tideline.js";
 import type { Renewal } from "./renewals.js";
 import { now } from "./waiting.js";
 
@@ -14,6 +13,21 @@ const SLOW_TURNS = 2;
 /** Each thread's `now` has a zero of its own. Times that pass between them have this added. A pause spoils one reading. */
 export const CLOCK_OFFSET = Math.max(...[1, 2, 3].map(() => Number(process.hrtime.bigint()) / 1e6 - now()));
 
+/** Until when a member may work. Both threads extend it, and it is right without a turn of the program's loop. */
+export class Validity {
+  constructor(readonly shared: BigInt64Array = new BigInt64Array(new SharedArrayBuffer(8))) {}
+
+  get remainingMs(): number {
+    return Math.max(Number(Atomics.load(this.shared, 0)) - CLOCK_OFFSET - now(), 0);
+  }
+
+  /** If the threads race, the time that is kept is still a true one. */
+  extend(until: number): void {
+    const time = BigInt(Math.floor(until + CLOCK_OFFSET - 1)); // The millisecond allows for the error of the two offsets.
+    if (time > Atomics.load(this.shared, 0)) Atomics.store(this.shared, 0, time);
+  }
+}
+
 export interface KeeperData {
   addrs: string[];
   trust?: Trust;
@@ -22,15 +36,15 @@ export interface KeeperData {
 
 /** What the program's loop tells the thread: that it has taken a turn, or how a lease stands, or that one has ended. */
 export type ToKeeper =
-  | { turned: number; history: string }
-  | { id: number; request: LeaseRequest; ttlMs: number; renewed: number }
+  | { turned: number; history: string; members?: string[] }
+  | { id: number; request: Renewal["request"]; ttlMs: number; renewed: number }
   | { id: number };
 
 /** The thread has renewed some leases, with tries that were sent at these times. */
 export type FromKeeper = [id: number, sent: number][];
 
 /**
- * Has a second thread renew a client's leases too, once the program's own event loop has proved slow.
+ * Has a second thread renew a client's leases and members too, once the program's own event loop has proved slow.
  *
  * Each step of a dial or a call takes a turn of a loop, so a slow one would lose its leases with every node that goes.
  * The thread renews only while that loop takes turns, so a program that has hung loses its leases as one that has died does.
@@ -42,6 +56,8 @@ export class Keeper {
   #worker?: Worker;
   #hasStarted = false;
   #slowTurns = 0;
+  /** The nodes that the thread has been told of. Those that were given may all be gone. */
+  #members?: string[];
 
   constructor(private readonly config: Config) {}
 
@@ -60,11 +76,13 @@ export class Keeper {
   }
 
   /** Follows a timer of the program's loop, which has come so long after the last. */
-  noteTurn(ms: number, history: string): void {
+  noteTurn(ms: number, history: string, members: string[]): void {
     const isSlow = ms >= LEAST_SLOW && [...this.#ids.keys()].some(({ ttlMs }) => ms >= SLOW_SHARE * ttlMs);
     this.#slowTurns = isSlow ? this.#slowTurns + 1 : 0;
     if (this.#slowTurns >= SLOW_TURNS && !this.#hasStarted) this.#start();
-    this.#tell({ turned: now() + CLOCK_OFFSET, history });
+    if (!this.#worker) return;
+    this.#tell({ turned: now() + CLOCK_OFFSET, history, members: members === this.#members ? undefined : members });
+    this.#members = members;
   }
 
   close(): void {

@@ -51,6 +51,8 @@ function insertAnywhere<T>(list: T[], item: T): void {
 export class Names {
   /** Each client has an order of its own, so those that leave a node spread over all the others. */
   addresses: Address[] = [];
+  /** The last list that it has learnt. */
+  members: string[] = [];
   readonly answered = new Condition();
   #names: Name[] = [];
   readonly #given: string[];
@@ -69,6 +71,7 @@ export class Names {
 
   /** Adds the members' addresses to those that were given, and drops those of former members. */
   learn(members: string[]): void {
+    this.members = members;
     const targets = this.addresses.filter(({ given }) => this.#given.includes(given)).map(({ target }) => target);
     const learnt = members.filter((member) => !this.#given.includes(member) && !targets.includes(member));
     const stays = ({ given }: { given: string }) => this.#given.includes(given) || learnt.includes(given);

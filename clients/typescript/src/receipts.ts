@@ -32,6 +32,13 @@ export class Receipts {
   readonly #acknowledged = new Map<string | number | bigint, Acknowledged>();
   #bytes = 0;
 
+  constructor(private readonly maxBatches: number) {}
+
+  /** Whether no node would take the member over with another batch. Only lost answers can lead to that. */
+  get isFull(): boolean {
+    return this.#inHand.size >= 2 * this.maxBatches;
+  }
+
   take({ id, receipt, events, wasParked }: Batch): void {
     const stream = events[0].stream || events[0].shard;
     // The stream's last batch has been acknowledged, though the answer to that may be lost.

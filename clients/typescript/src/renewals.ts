@@ -2,7 +2,7 @@ import type { Cluster } from "./cluster.js";
 import { type Connection, historyIn, prepare } from "./connection.js";
 import { fromCode, hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { LeaseRequest, Outcomes } from "./generated/tideline.js";
-import { Keeper } from "./keeper.js";
+import { Keeper, Validity } from "./keeper.js";
 import { Condition, now, pause, RETRY_PAUSE } from "./waiting.js";
 
 /** A node's limits on a batch, and on its time. */
@@ -12,6 +12,12 @@ const LONGEST_TRY = 30_000;
 const LONGEST_PAUSE = 1000;
 /** A try joins the batch of another once this much of its own wait is over. So leases come to be renewed together. */
 const READY_AFTER = 0.75;
+
+/** A group's member, which is renewed by an Acknowledge that names no batch. */
+interface MemberRequest {
+  member: string;
+  validity: BigInt64Array;
+}
 
 /** How far the renewing of one lease has got. */
 export class Renewal {
@@ -24,7 +30,7 @@ export class Renewal {
   backoff = RETRY_PAUSE;
 
   constructor(
-    readonly request: LeaseRequest,
+    readonly request: LeaseRequest | MemberRequest,
     readonly ttlMs: number,
     /** When the last acknowledged try, or the registration, was sent. */
     public renewed: number,
@@ -56,14 +62,15 @@ export class Renewals {
   /** The loop begins with the first lease. */
   #running = false;
 
-  readonly #keeper?: Keeper;
+  readonly keeper?: Keeper;
 
   constructor(
     cluster: Cluster,
     private readonly principal?: Principal,
   ) {
     this.#cluster = cluster;
-    this.#keeper = principal ? undefined : new Keeper(cluster.config);
+    this.keeper = principal ? undefined : new Keeper(cluster.config);
+    cluster.closed.addEventListener("abort", () => this.keeper?.close());
   }
 
   get hasLeases(): boolean {
@@ -72,31 +79,30 @@ export class Renewals {
 
   /** Follows a timer of the event loop, which has come so long after the last. */
   noteTurn(ms: number): void {
-    this.#keeper?.noteTurn(ms, historyIn(this.#cluster.config.metadata));
+    this.keeper?.noteTurn(ms, historyIn(this.#cluster.config.metadata), this.#cluster.names.members);
   }
 
   /** Has a lease's renewals name a new revision. It then ends if a recovery undoes that. */
   revise(lease: Renewal, revision: bigint): void {
-    lease.request.revision = revision;
-    if (this.#leases.has(lease)) this.#keeper?.note(lease);
+    Object.assign(lease.request, { revision });
+    if (this.#leases.has(lease)) this.keeper?.note(lease);
   }
 
   add(lease: Renewal): void {
     const { closed } = this.#cluster;
     if (closed.aborted) return lease.end(closed.reason);
     this.#leases.add(lease);
-    this.#keeper?.note(lease);
+    this.keeper?.note(lease);
     this.#schedule(lease, lease.renewed, lease.ttlMs / 3);
     if (this.#running) return;
     this.#running = true;
     closed.addEventListener("abort", () => this.#leases.forEach((each) => each.end(closed.reason)));
-    closed.addEventListener("abort", () => this.#keeper?.close());
     this.#run().catch(() => undefined); // It throws once the client is closed.
   }
 
   remove(lease: Renewal): void {
     this.#leases.delete(lease);
-    this.#keeper?.remove(lease);
+    this.keeper?.remove(lease);
   }
 
   #schedule(lease: Renewal, start: number, ms: number): void {
@@ -136,7 +142,8 @@ export class Renewals {
       lease.way = unanswered && lease.way !== twin ? twin : own;
       lease.sent = sent;
       this.#schedule(lease, sent, lease.ttlMs / 6);
-      if (unanswered) (lease.way === own ? toOwn : toTwin).push(lease);
+      if ("member" in lease.request) void this.#acknowledge(lease.way, lease, lease.request, sent);
+      else if (unanswered) (lease.way === own ? toOwn : toTwin).push(lease);
       else first.push(lease);
     }
     while (first.length > 0) void this.#try(own, first.splice(0, MAX_BATCH), sent, false);
@@ -144,9 +151,25 @@ export class Renewals {
     while (toTwin.length > 0) void this.#try(twin, toTwin.splice(0, MAX_BATCH), sent, true);
   }
 
+  /** Any node passes it on to the member's. No failure is final, since the member may be between two calls. */
+  async #acknowledge(
+    node: Connection,
+    lease: Renewal,
+    { member, validity }: MemberRequest,
+    sent: number,
+  ): Promise<void> {
+    try {
+      const { validMs } = await node.unary(prepare("acknowledge", { member }), Math.min(lease.ttlMs / 2, LONGEST_TRY));
+      new Validity(validity).extend(sent + validMs);
+      this.#succeed(lease, sent);
+    } catch {
+      this.#fail(lease, sent, undefined, 1);
+    }
+  }
+
   async *#call(node: Connection, batch: Renewal[], again: boolean): AsyncGenerator<Outcomes, void> {
     const { closed } = this.#cluster;
-    const leases = batch.map(({ request }) => request);
+    const leases = batch.map(({ request }) => request as LeaseRequest);
     const ttls = batch.map(({ ttlMs }) => ttlMs);
     // Answers that each take over half the TTL could not keep a lease.
     const timeoutMs = Math.floor(Math.min(Math.max(...ttls) / 2, LONGEST_TRY));

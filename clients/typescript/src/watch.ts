@@ -1,6 +1,6 @@
 import type { Cluster } from "./cluster.js";
 import { invalid } from "./config.js";
-import { Connection, type Request } from "./connection.js";
+import type { Connection, Request } from "./connection.js";
 import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
 import { now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
@@ -74,15 +74,14 @@ async function* follow(
     if (silences === 0) await cluster.current(deadline, signal); // So that no turn is spent on waiting for a node.
     const started = await cluster.starting.enter(signal, cluster.closed);
     // A node that has a pulse may still be unable to hear the watched shards.
-    const detour = silences > 0 ? new Connection(cluster.addrAfter(silences), cluster.config) : undefined;
-    const connection: Connection = detour ?? (await cluster.current(deadline, signal));
+    const detour = silences > 0 ? cluster.detours.take(silences) : undefined;
+    const connection: Connection = detour?.connection ?? (await cluster.current(deadline, signal));
     cluster.standby.start();
     const call = new AbortController();
     const unhook = onAbort([signal, cluster.closed], (why) => call.abort(why));
     const silent = new TidelineError("UNAVAILABLE", "the watch is silent");
-    const watchdog = new Watchdog(Math.min(SHORTEST_SILENCE * 2 ** silences, LONGEST_SILENCE), () =>
-      call.abort(silent),
-    );
+    const silence = Math.min(SHORTEST_SILENCE * 2 ** silences, LONGEST_SILENCE);
+    const watchdog = new Watchdog(silence, () => call.abort(silent));
     call.signal.addEventListener("abort", () => watchdog.stop()); // The caller may never ask for another event.
     let hasMoved: boolean;
     try {
@@ -92,6 +91,7 @@ async function* follow(
       const dated = { ...request, after, pages: true, waiting: true, ...cluster.date(asked) };
       for await (const part of connection.watch(dated, call.signal)) {
         watchdog.heard();
+        if (detour) detour.heard = now();
         const events = wholeEvents(part, pages);
         if (events.length === 0) continue;
         started();
@@ -110,13 +110,14 @@ async function* follow(
     } catch (error) {
       if (hasCode(error, "DATA_LOSS")) throw new RefusedError("DATA_LOSS", (error as TidelineError).message);
       if (!mayResume(error, begun)) throw error;
-      silences = error === silent ? silences + 1 : 0;
+      if (error === silent) detour?.doubt(silence);
+      silences = error === silent || detour?.isSilent ? silences + 1 : 0;
     } finally {
       hasMoved = !connection.isOpen;
       started();
       watchdog.stop();
       unhook();
-      detour?.close();
+      detour?.leave();
     }
     if (!hasMoved) await pause(RETRY_PAUSE, signal, cluster.closed);
   }

@@ -8,12 +8,13 @@ import { after, test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { URL } from "node:url";
 
-import { ConflictError, offered, Tideline } from "@harborline/tideline";
+import { ConflictError, offered, RetryAfter, Tideline } from "@harborline/tideline";
 
 const client = new Tideline({ timeoutMs: 60_000 });
 after(() => client.close());
 
 const unique = () => `node/${crypto.randomUUID()}`;
+const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
 const texts = (page) => page.events.map((event) => event.data.toString());
 const refused = (code) => ({ name: "RefusedError", code });
 const stored = async (service) => (await client.discover(service)).instances[0];
@@ -105,7 +106,6 @@ test("a number of the wrong type is refused by name, and has no effect", async (
 });
 
 test("a put and a waiter get past a loss that a get reports", async (t) => {
-  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
   const [{ Connection }, { fromCode }] = await Promise.all([inner("connection.js"), inner("errors.js")]);
   const { unary } = Connection.prototype;
   const refusals = { Get: [15, 15], Put: [15, 15], GetLock: [15, 5] };
@@ -508,7 +508,6 @@ test("a group is made from now, and all its parked events are discarded", { time
 });
 
 test("a renewal names the last update", async (t) => {
-  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
   const [{ Connection }, { RenewManyRequest }] = await Promise.all([
     inner("connection.js"),
     inner("generated/tideline.js"),
@@ -676,7 +675,6 @@ test("no write overtakes the start of a watch", { timeout: 120_000 }, async (t) 
 });
 
 test("no append is refused in place of a forbidden one whose time has run out", async () => {
-  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
   const [{ Producer }, { fromCode }, api] = await Promise.all(
     ["producer.js", "errors.js", "generated/tideline.js"].map(inner),
   );
@@ -737,6 +735,144 @@ test("a member that can't acknowledge says so, and backs off", { timeout: 120_00
   });
   await client.consume(group, `${group}/`, () => undefined, { signal: stop.signal });
   assert.ok(warned[5] - warned[0] > 1500);
+});
+
+/** Starts a member that ends with its test. */
+function join(t, group, handler, options) {
+  const stop = new AbortController();
+  const member = client.consume(group, `${group}/`, handler, { ...options, signal: stop.signal });
+  t.after(() => (stop.abort(), member));
+  return member;
+}
+
+const block = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+const statusOf = async (group) => (await client.call("groups", { group })).groups[0];
+
+/** Has `intercept` make each Acknowledge of a group's members. It gets the request, the real call and its timeout. */
+async function interceptAcknowledge(t, group, intercept) {
+  const [{ Connection }, { AcknowledgeRequest }] = await Promise.all(
+    ["connection.js", "generated/tideline.js"].map(inner),
+  );
+  const { unary } = Connection.prototype;
+  t.mock.method(Connection.prototype, "unary", function (call, timeoutMs, signal) {
+    const send = () => unary.call(this, call, timeoutMs, signal);
+    const request = call.path.endsWith("/Acknowledge") && AcknowledgeRequest.decode(call.body);
+    return request && request.member.startsWith(group) ? intercept(request, send, timeoutMs) : send();
+  });
+}
+
+test("a RetryAfter is found in an aggregate or a cause", { timeout: 120_000 }, async (t) => {
+  const [group, delays] = [unique(), new Set()];
+  await interceptAcknowledge(t, group, ({ failures }, send) => {
+    for (const { interrupted, retryAfterMs } of failures) if (!interrupted) delays.add(retryAfterMs);
+    return send();
+  });
+  const errors = {
+    aggregate: new AggregateError([new RetryAfter(1), new RetryAfter(1_000_000)]),
+    cause: new Error("busy", { cause: new RetryAfter(2_000_000) }),
+  };
+  for (const kind in errors) await client.append(`${group}/${kind}`, kind);
+  join(t, group, ({ data }) => Promise.reject(errors[data]));
+  while (delays.size < 2 && !delays.has(0)) await setTimeout(20);
+  assert.deepEqual([...delays].sort(), [1_000_000, 2_000_000]);
+});
+
+test("a finished task is reported before the rest of its batch", { timeout: 60_000 }, async (t) => {
+  const [group, events] = [unique(), new EventEmitter()];
+  await client.append(`${group}/s`, ["finished", "running", "waiting"]);
+  join(t, group, ({ data }, { signal }) => {
+    events.emit("begun");
+    return setTimeout(data.toString() === "finished" ? 110 : 600_000, undefined, { signal });
+  });
+  await once(events, "begun");
+  while ((await statusOf(group)).lag.events !== 2n) await setTimeout(50, undefined, { signal: t.signal });
+});
+
+test("a member leaves through another call if its node is silent", async (t) => {
+  const [prefix, { fromCode }] = [unique(), await inner("errors.js")];
+  let isSilent;
+  await interceptAcknowledge(t, prefix, async ({ leave }, send, timeoutMs) => {
+    if (!leave || !isSilent) return await send();
+    isSilent = false;
+    throw await setTimeout(timeoutMs, fromCode(4, "no answer"));
+  });
+  const leaves = async (group) => {
+    const [own, events] = [new Tideline({ timeoutMs: 60_000 }), new EventEmitter()];
+    isSilent = true;
+    await own.append(`${group}/s`, "x");
+    void own.consume(group, `${group}/`, () => events.emit("handled"), { ttlMs: 600_000 });
+    await once(events, "handled");
+    await own.close();
+    return (await statusOf(group)).members.length === 0;
+  };
+  // A slow machine may miss a leave now and then.
+  assert.ok((await leaves(`${prefix}/a`)) || (await leaves(`${prefix}/b`)) || (await leaves(`${prefix}/c`)));
+});
+
+test("handlers that block do not add up in one turn", { timeout: 120_000 }, async (t) => {
+  const [group, streams, begunIn] = [unique(), 16, []];
+  await Promise.all(Array.from({ length: streams }, (_, i) => client.append(`${group}/${i}`, ["a", "b", "c"])));
+  let turns = 0;
+  join(t, group, () => (begunIn.push(turns), block(20)));
+  for (; begunIn.length < 3 * streams; turns++) await setImmediate();
+  // One may begin as its batch arrives, and one that has waited in line.
+  assert.ok(
+    begunIn.every((turn, i) => turn !== begunIn[i + 2]),
+    String(begunIn),
+  );
+});
+
+test("a thread keeps the lease of a member whose loop is slow", { timeout: 120_000 }, async (t) => {
+  const [group, events, { Validity }] = [unique(), new EventEmitter(), await inner("keeper.js")];
+  let signal, validity;
+  const { extend } = Validity.prototype;
+  t.mock.method(Validity.prototype, "extend", function (until) {
+    extend.call((validity = this), until);
+  });
+  await interceptAcknowledge(t, group, async ({ drain }, send) => {
+    if (signal && !drain) await once(events, "extended");
+    return await send();
+  });
+  await client.append(`${group}/s`, "x");
+  join(t, group, (_, delivery) => events.emit("begun", (signal = delivery.signal)), { ttlMs: 60_000 });
+  await once(events, "begun");
+  const began = performance.now();
+  for (let i = 0; i < 3; i++) await setImmediate(block(1100));
+  while (!signal.aborted && performance.now() + validity.remainingMs < began + 61_000) await setTimeout(50);
+  events.emit("extended");
+  assert.equal(signal.aborted, false);
+  signal = undefined;
+});
+
+test("a member takes no more batches than a node would resume it with", { timeout: 120_000 }, async (t) => {
+  const [group, handled, { fromCode }] = [unique(), new Set(), await inner("errors.js")];
+  let toLose = 4;
+  await interceptAcknowledge(t, group, async ({ ids }, send) => {
+    const answer = await send();
+    if (ids.length === 0 || toLose-- <= 0) return answer;
+    throw await setTimeout(200, fromCode(14, "the answer is lost"));
+  });
+  await Promise.all(Array.from({ length: 8 }, (_, i) => client.append(`${group}/${i}`, "x")));
+  const member = join(t, group, ({ stream }) => handled.add(stream), { concurrency: 1, ttlMs: 600_000 });
+  while (handled.size < 8) await Promise.race([member, setTimeout(50)]);
+});
+
+test("silent watches share their connections, and give them up", { timeout: 120_000 }, async (t) => {
+  const [name, tried, connections, { Connection }] = [unique(), new Set(), new Set(), await inner("connection.js")];
+  const { watch } = Connection.prototype;
+  t.mock.method(Connection.prototype, "watch", async function* (request, signal) {
+    if (!request.stream?.startsWith(name)) return yield* watch.call(this, request, signal);
+    connections.add(this);
+    if (tried.has(request.stream)) yield [{ type: "PROGRESS" }];
+    tried.add(request.stream);
+    await once(signal, "abort");
+    throw signal.reason;
+  });
+  const watches = Array.from({ length: 60 }, (_, i) => client.watch({ stream: `${name}/${i}` }, { since: "oldest" }));
+  await Promise.all(watches.map((events) => events.next()));
+  await Promise.all(watches.map((events) => events.return()));
+  assert.ok(connections.size < 10, `${connections.size} connections`);
+  while ([...connections].filter(({ isOpen }) => isOpen).length > 1) await setTimeout(50);
 });
 
 test("a timer is set, replaced, listed and cancelled, and fires with its headers", async () => {

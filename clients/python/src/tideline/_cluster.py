@@ -16,13 +16,14 @@ from google.protobuf.message import Message
 from ._clock import NodeClock
 from ._config import Config
 from ._connection import Connection
+from ._detours import Detours
 from ._errors import RefusedError, TidelineError, is_transient, unknown
 from ._keeper import Keeper
 from ._leeway import allow
 from ._names import Address, Names
 from ._producer import Producer
 from ._standby import Standby
-from ._waiting import StartingLine, TimeSlice, Watchdog, ms_since, pause, wait
+from ._waiting import Pace, StartingLine, TimeSlice, Watchdog, ms_since, pause, wait
 from .tideline_pb2 import (
     AppendRequest,
     ConsumeRequest,
@@ -41,8 +42,10 @@ STALE_PULSE = 1
 SETTLED_AFTER = 10
 # How long a node keeps a caller that waits for a shard beyond its reach.
 STRANDED_AFTER = 1
-# How long closing waits for members to leave, and for what is being deregistered. The rest expires.
+# How long closing waits for what is being deregistered. The rest expires.
 LONGEST_FAREWELL = 2
+# It waits for longer while a member leaves, even between two nodes, or the member's finished work would be repeated.
+LONGEST_LEAVE = 6
 # A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long.
 WARN_AFTER = 5
 # A client keeps a standby once it has made so many calls in a second, or has a watch or a member.
@@ -94,6 +97,7 @@ class Cluster:
         self.names = Names(config.addrs)
         self.keeper = Keeper(self)
         self.standby = Standby(self)
+        self.detours = Detours(self)
         # Each is given the name of a node that the other nodes have found silent.
         self.on_silence: set[Callable[[str], None]] = set()
         # The calls and appends of the present second.
@@ -111,6 +115,7 @@ class Cluster:
         self._left_at = -math.inf
         self.starting = StartingLine()
         self.time_slice = TimeSlice()
+        self.pace = Pace()
         self._changed = asyncio.Event()
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -144,7 +149,7 @@ class Cluster:
     def dial(self, addr: Address) -> Connection:
         if self.closed:
             raise closed_error()
-        connection = Connection(addr, self.config, self._forget)
+        connection = Connection(addr, self.config, self.pace, self._forget)
         self._connections.add(connection)
         return connection
 
@@ -177,9 +182,15 @@ class Cluster:
             await self._leave()
 
     async def _leave(self) -> None:
-        deadline = monotonic() + LONGEST_FAREWELL
+        began = monotonic()
+
+        def may_wait() -> bool:
+            if self.members and monotonic() - began < LONGEST_LEAVE + 2 * self.pace.lag:
+                return True
+            return bool(self._farewells and self.node) and monotonic() - began < LONGEST_FAREWELL
+
         try:
-            while (self._farewells or self.members) and self.node and monotonic() < deadline:
+            while may_wait():
                 for end in self.members.values():
                     end()
                 await pause(0.005)
@@ -211,8 +222,9 @@ class Cluster:
 
     async def _sweep(self) -> None:
         for tick in itertools.count():
-            await asyncio.sleep(0.1)
+            await self.pace.sleep(0.1)
             self.producer.expire(monotonic(), lambda: self._timed_out(self._trouble))
+            self.detours.sweep()
             if self.calls >= BUSY_CALLS:
                 self.standby.start()
             if tick % 10 == 0:
@@ -265,7 +277,7 @@ class Cluster:
         # It runs from the dial on, since a frozen node's kernel still accepts connections.
         watchdog = Watchdog(silence, lambda: node.close(f"{node.addr} is silent"))
         with contextlib.closing(watchdog), node.pipeline() as call:
-            sending = self.spawn(self._send(call))
+            sending = self.spawn(self._send(node, call))
             sending.add_done_callback(self._halt_if_cancelled)
             listening = self.spawn(self._listen(node, watchdog, clock))
             try:
@@ -283,13 +295,13 @@ class Cluster:
         if why.code == "UNAUTHENTICATED":
             self.producer.expire(math.inf, lambda: why)
 
-    async def _send(self, call: Any) -> None:
+    async def _send(self, node: Connection, call: Any) -> None:
         began = monotonic()
         with contextlib.suppress(grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):  # _receive learns why.
             while True:
                 message = await self.producer.next_message()
                 message.sent_ms = int((monotonic() - began) * 1000)
-                await call.write(message)
+                await node.hurry(call.write(message))
 
     async def _listen(self, node: Connection, watchdog: Watchdog, clock: NodeClock) -> None:
         """Reads the node's pulse, on a new call whenever this event loop has fallen behind it."""

@@ -15,7 +15,8 @@ from ._config import Config
 from ._errors import SilenceError, TidelineError, from_status
 from ._feeds import Feeds
 from ._names import Address
-from ._waiting import Watchdog
+from ._poller import Poller
+from ._waiting import Pace, Watchdog
 
 SERVICE = tideline_pb2.DESCRIPTOR.services_by_name["Tideline"]
 
@@ -59,7 +60,7 @@ def channel_for(interface: Any, addr: Address, config: Config) -> Any:
 class Connection:
     """One connection to one node. It repeats nothing, and fails only with TidelineError."""
 
-    def __init__(self, addr: Address, config: Config, on_close: Callable[["Connection"], None]) -> None:
+    def __init__(self, addr: Address, config: Config, pace: Pace, on_close: Callable[["Connection"], None]) -> None:
         self.addr = addr
         # What the node calls itself, once it has said.
         self.name = ""
@@ -67,6 +68,7 @@ class Connection:
         self.history: str | None = None
         self._config = config
         self.channel = self._dial()
+        self.hurry = Poller(pace).hurry
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
         self.channels = {self.channel: 0}
         self._on_close = on_close
@@ -202,7 +204,7 @@ class Connection:
         return self.duplex("RenewPipeline")
 
     async def read(self, call: Any, watchdog: Watchdog | None = None) -> Any:
-        if (answer := await self.result(call.read(), watchdog)) is grpc.aio.EOF:
+        if (answer := await self.result(self.hurry(call.read()), watchdog)) is grpc.aio.EOF:
             raise TidelineError("UNAVAILABLE", f"{self.addr} has ended the call")
         return answer
 

@@ -1,4 +1,5 @@
 import math
+from datetime import timedelta
 
 import grpc
 
@@ -49,11 +50,12 @@ class SilenceError(TidelineError):
 class RetryAfter(Exception):
     """A handler raises this to have its event tried again no sooner than `seconds`, up to an hour.
 
-    It counts as a failure.
+    It counts as a failure. It is also found in an ExceptionGroup, or as the cause of another exception.
     """
 
-    def __init__(self, seconds: float, message: str = "the handler has asked for a retry") -> None:
+    def __init__(self, seconds: float | timedelta, message: str = "the handler has asked for a retry") -> None:
         super().__init__(seconds, message)
+        seconds = seconds.total_seconds() if isinstance(seconds, timedelta) else seconds
         self.ms = math.ceil(min(max(seconds * 1000.0, 1), 3_600_000))
 
 

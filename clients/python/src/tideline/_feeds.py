@@ -118,7 +118,7 @@ class Feeds:
                 some, self._changes = self._changes[:MESSAGE_CHANGES], self._changes[MESSAGE_CHANGES:]
                 if not self._changes:
                     self._changed.clear()
-                await call.write(WatchManyRequest(changes=some))
+                await self._node.hurry(call.write(WatchManyRequest(changes=some)))
 
     def _receive(self, message: WatchManyResponse) -> None:
         for part in message.parts:

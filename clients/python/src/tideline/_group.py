@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
 from time import monotonic
 from typing import Any
@@ -9,14 +9,20 @@ from typing import Any
 from . import tideline_pb2 as api
 from ._cluster import Cluster, closed_error, halted_error, handling, log
 from ._connection import Connection
-from ._errors import LeaseLostError, RetryAfter, TidelineError, may_resume
+from ._errors import LeaseLostError, TidelineError, may_resume
 from ._exclusive import Exclusive
+from ._failures import comes_from_a_signal, errors_in, only_asks_for_a_retry, retry_after_ms
 from ._leeway import LEAVING_WAIT, allow
 from ._receipts import Receipts
+from ._renewals import Renewal
 from ._waiting import pause, wait
 
 # How long a node has to take a new member in, and to let one go.
-JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 2
+JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 6
+# A batch that has been in hand for so long is given back after its present event, since only that reports its progress.
+LONGEST_UNREPORTED = 0.1
+# A loop is slow if it lags by this share of the TTL, and by at least so long. A thread then helps to keep the lease.
+SLOW_SHARE, LEAST_SLOW = 1 / 30, 0.15
 # The least time that a node has to answer a member which could go on at another, and the first pause before it does.
 LEAST_PATIENCE, FIRST_RESUME_PAUSE = 0.25, 0.05
 # A member that can't acknowledge waits twice as long each time before it joins again, until one has lasted for STEADY.
@@ -80,18 +86,6 @@ async def _await_leave(running: asyncio.Task[TidelineError]) -> None:
     await running
 
 
-def _errors_in(error: BaseException) -> Iterator[TidelineError]:
-    """Yields this package's errors among an exception, those that led to it, and those that it groups."""
-    left: list[BaseException | None] = [error]
-    seen: set[int] = set()
-    while left:
-        if (one := left.pop()) is not None and id(one) not in seen:
-            seen.add(id(one))
-            left += [one.__cause__, one.__context__, *(one.exceptions if isinstance(one, BaseExceptionGroup) else ())]
-            if isinstance(one, TidelineError):
-                yield one
-
-
 class _Receiver(asyncio.Task[None]):
     """The task that has a member's call. To cancel it only ends the member, which can't leave once the call is gone.
 
@@ -139,13 +133,18 @@ class _Member:
         self._why: TidelineError | None = None
         self._changed = asyncio.Event()
         self._valid = asyncio.Event()
-        self._valid_until = 0.0
-        self._expiry = asyncio.get_running_loop().call_later(JOIN_TIMEOUT, self._expire)
+        self._ttl = request.ttl_ms / 1000
+        # An answer may be valid for only two thirds of the TTL, so the thread renews as if that were shorter.
+        self._lease = Renewal(api.AcknowledgeRequest(), self._ttl / 2, monotonic() - self._ttl, lambda _: None)
+        self._is_helped = False
+        self._expiry = asyncio.get_running_loop().call_later(self._allow(JOIN_TIMEOUT), self._check_lease)
         self._running: set[asyncio.Task[None]] = set()
-        self._receipts = Receipts()
+        self._receipts = Receipts(request.max_batches or 32)
         # By stream, the offset of an event whose handler has ended by a cancellation that may have been its own doing.
         self._suspects: dict[str, int] = {}
         self._warned = False
+        # Gives handlers their turns in order, once they have used up a slice of time.
+        self._line = asyncio.Lock()
 
     async def run(self) -> TidelineError:
         """Returns why the member has ended, once no handler runs."""
@@ -155,6 +154,7 @@ class _Member:
         self._call(self._request)
         cluster.members[self] = lambda: self.end(closed_error())
         cluster.on_silence.add(self._flee)
+        cluster.pace.on_lag.add(self._seek_help)
         if cluster.halted:
             self._stop()
         try:
@@ -167,6 +167,8 @@ class _Member:
         finally:
             del cluster.members[self]
             cluster.on_silence.remove(self._flee)
+            cluster.pace.on_lag.remove(self._seek_help)
+            cluster.keeper.remove(self._lease)
             self._expiry.cancel()
             self._hang_up()
         assert self._why
@@ -179,7 +181,7 @@ class _Member:
                 self.end(TidelineError("UNAVAILABLE", "the client has left the node that was to take the member in"))
 
         # This goes on while handlers finish, or their streams could pass to another member under them.
-        interval = min(self._request.ttl_ms / 4000, 2)
+        interval = min(self._ttl / 4, 2)
         while not self._is_over():
             drains = self._draining.is_set()
             if self._lost:
@@ -188,18 +190,32 @@ class _Member:
                 await self._resume(self._patience(JOIN_TIMEOUT, 2))
             elif await self._report(self._node, self._patience(2 * interval, 4)):
                 has_news = self._receipts.has_outcomes() or drains != self._draining.is_set() or self._is_over()
-                if self._node and not has_news:
-                    await wait(self._changed, interval)
+                if self._node and not has_news:  # What the lease has left must outlast a block of half the TTL.
+                    await wait(self._changed, min(self._ttl / 8, interval))
 
     async def _leave(self) -> None:
         """If this fails, the lease expires."""
         self._leaving = True
-        deadline = monotonic() + LEAVE_TIMEOUT
+        deadline = monotonic() + self._allow(LEAVE_TIMEOUT)
         while self.name and not self._lost and (seconds := deadline - monotonic()) > 0:
             if not self._node:
-                await self._resume(seconds)
-            elif await self._report(self._node, seconds, leave=True) or not self._is_resumable():
+                await self._resume(min(self._patience(LEAVE_TIMEOUT / 3, 2), seconds))
+                continue
+            if self._is_resumable():
+                seconds = min(self._patience(LEAVE_TIMEOUT / 3, 3), seconds)
+            if await self._report(self._node, seconds, leave=True) or not self._is_resumable():
                 return
+
+    def _seek_help(self) -> None:
+        """An Acknowledge takes several turns of this loop. One from the thread that renews leases takes one."""
+        cluster = self._cluster
+        if self.name and not self._is_helped and cluster.pace.lag >= max(SLOW_SHARE * self._ttl, LEAST_SLOW):
+            self._is_helped = True
+            cluster.keeper.add(self._lease)
+
+    def _allow(self, seconds: float) -> float:
+        """Adds the time that a call takes in this loop to that which a node may take."""
+        return seconds + 2 * self._cluster.pace.lag
 
     def _flee(self, silent: str) -> None:
         if silent == self._node_name and self._answered and self._is_resumable():
@@ -211,8 +227,9 @@ class _Member:
 
     def _patience(self, longest: float, parts: int) -> float:
         """How long a node may take, so that the lease has time left for another."""
-        left = self._valid_until - monotonic()
-        return min(max(left / parts, LEAST_PATIENCE), longest) if left > 0 and self._is_resumable() else longest
+        if (left := self._remaining()) > 0 and self._is_resumable():
+            return self._allow(min(max(left / parts, LEAST_PATIENCE), longest))
+        return self._allow(longest)
 
     async def _resume(self, seconds: float) -> None:
         """Has the client's present node take the member over."""
@@ -220,16 +237,18 @@ class _Member:
         if monotonic() - self._resumed_at >= STEADY:
             self._resume_pause = FIRST_RESUME_PAUSE
         await pause(self._resume_pause)
-        if cluster.closed or cluster.halted:
+        if cluster.closed or (cluster.halted and not self._leaving):
             self._lose(closed_error() if cluster.closed else halted_error())
-        if self._lost or not cluster.node:
+        if self._lost or not (cluster.node or cluster.halted):
             return
         self._term += 1
         self._resumed_at, self._resume_pause = monotonic(), min(1.5 * self._resume_pause, LEAST_PATIENCE)
         request = api.ConsumeRequest(resume=self._receipts.to_resume())
         request.MergeFrom(self._request)
         request.resume.member, request.resume.term = self.name, self._term
-        self._via, self._node = cluster.node, cluster.dial(cluster.node.addr)
+        self._via = cluster.node or self._via
+        # A halted client looks for no node, and the member that it ends must still leave.
+        self._node = cluster.dial(cluster.addr_after(self._term) if cluster.halted else self._via.addr)
         self._call(request)
         deadline = monotonic() + seconds
         while self._node and not self._answered and not self._lost and monotonic() < deadline:
@@ -274,21 +293,31 @@ class _Member:
     def _expire(self) -> None:
         self.end(LeaseLostError("DEADLINE_EXCEEDED", "the member's lease is at risk"))
 
+    def _remaining(self) -> float:
+        return self._lease.valid_until - monotonic()
+
+    def _check_lease(self) -> None:
+        self._expiry.cancel()
+        if self._may_work():
+            self._expiry = asyncio.get_running_loop().call_later(self._remaining(), self._check_lease)
+
     def _may_work(self) -> bool:
         """It reads the clock, since the timer is late if the event loop has been blocked."""
-        if monotonic() >= self._valid_until:
+        if self._remaining() <= 0:
             self._expire()
         return not self._why
 
     async def _report(self, node: Connection, seconds: float, leave: bool = False) -> bool:
         """Sends one Acknowledge, and returns whether it was answered."""
-        sent, request = monotonic(), self._receipts.to_acknowledge()
+        sent, lag, request = monotonic(), self._cluster.pace.lag, self._receipts.to_acknowledge()
         request.member, request.leave, request.drain = self.name, leave, self._draining.is_set() or bool(self._why)
         try:
             response: api.AcknowledgeResponse = await node.unary("Acknowledge", request, seconds)
         except TidelineError as error:
             if node is not self._node:
                 return False
+            if error.code == "DEADLINE_EXCEEDED" and self._cluster.pace.lag > lag + seconds / 4:
+                return False  # This loop has been blocked meanwhile, and the node may be well.
             if self._is_resumable() and (may_resume(error, True) or error.code == "NOT_FOUND"):
                 self._hang_up()
             elif not may_resume(error, True):
@@ -297,9 +326,9 @@ class _Member:
                 await pause()
             return False
         self._receipts.acknowledged(request)
-        self._valid_until = max(self._valid_until, sent + response.valid_ms / 1000)
+        self._lease.extend(sent, response)
         self._expiry.cancel()
-        self._expiry = asyncio.get_running_loop().call_later(self._valid_until - monotonic(), self._expire)
+        self._expiry = asyncio.get_running_loop().call_later(self._remaining(), self._check_lease)
         self._valid.set()
         late, elsewhere = response.valid_ms < self._request.ttl_ms / 2, self._cluster.node not in (None, self._via)
         if late and elsewhere and self._portable:  # The node is late in renewing, and the client has found another.
@@ -329,8 +358,12 @@ class _Member:
                 if not self._answered:
                     self._answered, self.name, self._node_name = True, batch.member, batch.node
                     self._request.generation = batch.generation  # The next member must not make the group anew.
+                    self._lease.request = api.AcknowledgeRequest(member=self.name)
+                    self._seek_help()
                     self._changed.set()
                     await self._valid.wait()
+                while batch.events and self._receipts.is_full():
+                    await pause()
                 if batch.events:
                     self._begin(batch)
         except TidelineError as error:
@@ -360,18 +393,30 @@ class _Member:
 
     async def _handle(self, batch: api.Batch, rest: api.AcknowledgeRequest.Failure) -> None:
         """Notes in `rest` how far it gets."""
-        stream = batch.events[0].stream
-        suspect = self._suspects.pop(stream, None)
+        stream, time_slice = batch.events[0].stream, self._cluster.time_slice
+        suspect, report_by, event = self._suspects.pop(stream, None), math.inf, batch.events[0]
         try:
-            while rest.handled < len(batch.events) and self._may_work() and not self._draining.is_set():
+            while rest.handled < len(batch.events):
+                if monotonic() > time_slice.end:  # Handlers that block would otherwise add up in one turn of the loop.
+                    await self._await_slice(report_by)
+                if not self._may_work() or self._draining.is_set() or monotonic() >= report_by:
+                    return
                 event = batch.events[rest.handled]
                 event.attempt = 1 if rest.handled else batch.failures + 1  # An older node doesn't say.
-                with Exclusive(lambda: self._valid_until - monotonic(), self._expire):
+                if not rest.handled:
+                    report_by = monotonic() + LONGEST_UNREPORTED
+                with Exclusive(self._remaining, self._expire):
                     await (self._on_resync if event.type == api.Event.RESYNC else self._handler)(event)
                 rest.handled += 1
                 await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.
-        except (Exception, asyncio.CancelledError) as error:
-            task, causes = asyncio.current_task(), list(_errors_in(error))
+        except SystemExit as error:
+            if not comes_from_a_signal(error):  # Otherwise it would end one worker after another, and never be parked.
+                self._fail(stream, rest, error)
+            raise
+        except (KeyboardInterrupt, GeneratorExit):
+            raise
+        except BaseException as error:
+            task, causes = asyncio.current_task(), list(errors_in(error, TidelineError))
             cancelled, raised = bool(task and task.cancelling()), isinstance(error, asyncio.CancelledError)
             failed = self._may_work() and not (cancelled and raised)  # An interruption is no fault of the event's.
             if failed and any(halted_error().message in cause.message for cause in causes):
@@ -384,11 +429,18 @@ class _Member:
                 self._suspects[stream] = event.offset
                 failed = suspect == event.offset
             if failed:
-                rest.interrupted, rest.error = False, repr(error)[:1000]
-                if isinstance(error, RetryAfter):
-                    rest.retry_after_ms = error.ms
-                else:
-                    log.warning("an event of %s has failed", stream, exc_info=True)
+                self._fail(stream, rest, error)
+
+    async def _await_slice(self, report_by: float) -> None:
+        """Waits in line, but not beyond the time by which finished events must be reported."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(report_by - monotonic() if report_by < math.inf else None), self._line:
+                await self._cluster.time_slice.await_next()
+
+    def _fail(self, stream: str, rest: api.AcknowledgeRequest.Failure, error: BaseException) -> None:
+        rest.interrupted, rest.error, rest.retry_after_ms = False, repr(error)[:1000], retry_after_ms(error)
+        if not only_asks_for_a_retry(error):
+            log.warning("an event of %s has failed", stream, exc_info=error)
 
     async def _hold_back(self, error: BaseException) -> None:
         """Keeps an event that is not to blame from coming again at once."""

@@ -74,6 +74,8 @@ def _while_held(lock: Lock) -> Iterator[None]:
         lock._lose()
         interrupted = task.cancel()
 
+    timer: asyncio.TimerHandle
+
     def watch_clock() -> None:
         nonlocal timer
         if lock.held:

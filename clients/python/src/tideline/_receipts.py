@@ -20,7 +20,8 @@ class _Held:
 class Receipts:
     """What a member has to tell its node of its batches, and what another node needs to take it over."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_batches: int) -> None:
+        self._max_batches = max_batches
         # Batches that no Acknowledge is known to have named, and the outcomes of those that are over.
         self._in_hand: dict[int, _Held] = {}
         self._by_stream: dict[str | int, int] = {}
@@ -29,6 +30,10 @@ class Receipts:
         # The oldest comes first.
         self._acknowledged: OrderedDict[tuple[str | int, int], _Held] = OrderedDict()
         self._bytes = 0
+
+    def is_full(self) -> bool:
+        """Whether no node would take the member over with another batch. Only lost answers can lead to that."""
+        return len(self._in_hand) >= 2 * self._max_batches
 
     def take(self, batch: api.Batch) -> None:
         stream = batch.events[0].stream or batch.events[0].shard

@@ -6,14 +6,14 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 from time import monotonic
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 from ._errors import LeaseLostError, TidelineError, from_code
 from ._names import Address
 from ._threaded import ThreadedConnection
 from ._twin import Twin
 from ._waiting import wait
-from .tideline_pb2 import LeaseRequest, Outcomes, RenewManyRequest
+from .tideline_pb2 import AcknowledgeRequest, AcknowledgeResponse, LeaseRequest, Outcome, Outcomes, RenewManyRequest
 
 if TYPE_CHECKING:
     from ._cluster import Cluster
@@ -36,7 +36,8 @@ _ENDINGS = {"NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED
 class Renewal:
     """How far the renewing of one lease has got."""
 
-    request: LeaseRequest
+    # A group's member is renewed by an Acknowledge that names no batch.
+    request: LeaseRequest | AcknowledgeRequest
     ttl: float
     # When the last acknowledged try, or the registration, was sent.
     renewed: float
@@ -49,6 +50,12 @@ class Renewal:
     ready: float = math.inf
     due: float = math.inf
     backoff: float = SHORTEST_PAUSE
+    # For a member: until when it may work.
+    valid_until: float = 0.0
+
+    def extend(self, sent: float, response: AcknowledgeResponse) -> None:
+        """Both threads call this. If they race, the time that is kept is still a true one."""
+        self.valid_until = max(self.valid_until, sent + response.valid_ms / 1000)
 
 
 class Renewals:
@@ -149,12 +156,18 @@ class Renewals:
             lease.way = ways[(ways.index(lease.way) + 1) % len(ways) if unanswered and lease.way in ways else 0]
             lease.sent = now
             self._schedule(lease, now, lease.ttl / 6)
-            batches[lease.way, unanswered].append(lease)
+            if isinstance(lease.request, AcknowledgeRequest):
+                self._start_try(lease.way, [lease], now, unanswered)
+            else:
+                batches[lease.way, unanswered].append(lease)
         for (node, again), leases in batches.items():
             for first in range(0, len(leases), MAX_BATCH):
-                task = asyncio.create_task(self._try(node, leases[first : first + MAX_BATCH], now, again))
-                self._tries.add(task)
-                task.add_done_callback(self._tries.remove)
+                self._start_try(node, leases[first : first + MAX_BATCH], now, again)
+
+    def _start_try(self, node: ThreadedConnection | None, batch: list[Renewal], sent: float, again: bool) -> None:
+        task = asyncio.create_task(self._try(node, batch, sent, again))
+        self._tries.add(task)
+        task.add_done_callback(self._tries.remove)
 
     async def _try(self, node: ThreadedConnection | None, batch: list[Renewal], sent: float, again: bool) -> None:
         waiting = dict(enumerate(batch))
@@ -183,7 +196,7 @@ class Renewals:
             self._schedule(lease, sent, lease.ttl / 3)
 
     def _fail(self, lease: Renewal, sent: float, why: TidelineError, jitter: float) -> None:
-        if why.code in _ENDINGS:
+        if why.code in _ENDINGS and isinstance(lease.request, LeaseRequest):  # A member may be between two calls.
             self.remove(lease)
             self._keeper.lose(lease, LeaseLostError(why.code, why.message))
         elif sent == lease.sent:  # An earlier try has had its successor.
@@ -196,8 +209,16 @@ class Renewals:
     ) -> AsyncGenerator[Outcomes]:
         # Answers that each take over half the TTL could not keep a lease.
         seconds = min(max(lease.ttl for lease in batch) / 2, LONGEST_TRY)
+        if isinstance(batch[0].request, AcknowledgeRequest):
+            if node:  # Any node passes it on to the member's.
+                sent = monotonic()
+                batch[0].extend(sent, await node.unary("Acknowledge", batch[0].request, seconds))
+                yield Outcomes(outcomes=[Outcome()])
+            return
         at_node = seconds if again and node else min(min(lease.ttl for lease in batch) / 10, LONGEST_TRY / 2)
-        request = RenewManyRequest(leases=[lease.request for lease in batch], timeout_ms=int(at_node * 1000))
+        request = RenewManyRequest(
+            leases=[cast(LeaseRequest, lease.request) for lease in batch], timeout_ms=int(at_node * 1000)
+        )
         if not node:
             yield await self._keeper.renew_on_own_loop(request, seconds)
         elif not again:

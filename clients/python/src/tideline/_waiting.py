@@ -59,8 +59,30 @@ class Watchdog:
         self._timer.cancel()
 
 
+class Pace:
+    """Tells how slow the event loop has lately been."""
+
+    HALF_LIFE = 3
+
+    def __init__(self) -> None:
+        # How late a task has woken from its sleep, which is two or three turns. An old reading counts for less.
+        self.lag = 0.0
+        # Each is called when that has risen.
+        self.on_lag: set[Callable[[], None]] = set()
+
+    async def sleep(self, seconds: float) -> None:
+        began = monotonic()
+        await asyncio.sleep(seconds)
+        late = monotonic() - began - seconds
+        self.lag *= 0.5 ** ((seconds + late) / self.HALF_LIFE)
+        if late > self.lag:
+            self.lag = late
+            for tell in self.on_lag:
+                tell()
+
+
 class TimeSlice:
-    """Bounds how long a client's watches go on with events that have come already, in one turn of the loop.
+    """Bounds how long a client's watches and handlers go on with events that have come already, in one turn.
 
     Readers that never wait would otherwise keep the loop from all else until their buffers were empty.
     """

@@ -8,6 +8,7 @@ from typing import TypeVar
 from . import tideline_pb2 as api
 from ._cluster import Cluster, closed_error, halted_error
 from ._connection import Connection
+from ._detours import Detour
 from ._errors import RefusedError, SilenceError, TidelineError, invalid, may_resume
 from ._producer import Hold
 from ._staleness import Freshness, WatchedList
@@ -87,16 +88,16 @@ async def _follow(
                 await cluster.current(math.inf if begun else cluster.deadline())
             started = await cluster.starting.enter()
             stack.callback(started)
-            if silences:  # A node that has a pulse may still be unable to hear the watched shards.
-                node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
-            else:
-                node = await cluster.current(math.inf if begun else cluster.deadline())
+            # A node that has a pulse may still be unable to hear the watched shards.
+            detour = stack.enter_context(cluster.detours.take(silences)) if silences else None
+            node = detour.node if detour else await cluster.current(math.inf if begun else cluster.deadline())
             cluster.standby.start()
             called = time.monotonic()
             cluster.date(request, asked)
             if on_call:
                 on_call(called)
-            parts = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
+            silence = min(SHORTEST_SILENCE << silences, LONGEST_SILENCE)
+            parts = _whole_events(node, request, silence, detour)
             stack.push_async_callback(parts.aclose)
             try:
                 async for events in parts:
@@ -114,17 +115,23 @@ async def _follow(
                     raise RefusedError(error.code, error.message) from None
                 if not may_resume(error, begun):
                     raise
-                silences = silences + 1 if isinstance(error, SilenceError) else 0
+                if detour and isinstance(error, SilenceError):
+                    detour.doubt(silence)
+                silences = silences + 1 if isinstance(error, SilenceError) or (detour and detour.is_silent) else 0
                 if not node.is_open:  # The next call is at another.
                     continue
         await pause()
 
 
-async def _whole_events(node: Connection, request: api.WatchRequest, silence: float) -> AsyncGenerator[list[Event]]:
+async def _whole_events(
+    node: Connection, request: api.WatchRequest, silence: float, detour: Detour | None
+) -> AsyncGenerator[list[Event]]:
     """Yields one call's events, some at a time, with the pages of each snapshot put together."""
     pages = Event()
     async with contextlib.aclosing(node.watch(request, silence)) as parts:
         async for events in parts:
+            if detour:
+                detour.heard = time.monotonic()
             whole = []
             for event in events:
                 if (kind := event.type) not in _SPECIAL:

@@ -1,0 +1,13 @@
+# A dead TypeScript or Python member repeated up to 99 finished tasks of each stream
+
+**Found by** an independent test of groups and timers.
+
+**How it showed.** A member had finished 40 tasks of 0.5 s when it was killed, and all 40 ran again. About 100 ms of work is promised.
+
+**Cause.** A batch has up to 100 events, and the packages reported it only after its last handler.
+
+**Fix.** Once a batch has been worked on for 100 ms, the member begins no more of it. It reports what is handled, and gives the rest back as `interrupted`, which the node sends again. Batches of one event were not chosen, since a stream would then take a round trip for each event.
+
+**Cost.** A round trip for each 100 ms of a stream's work, and the events that are given back cross the network again. Quick events that are followed in their batch by a long one, under 100 ms of work in all, are reported only when that ends.
+
+**Test.** "a finished task is reported before the rest of its batch", in each package's own tests.
