@@ -118,6 +118,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Weather may be changed at any time.
 	Weather Weather
+	// Distance, unless it is nil, gives what is added to the time of a message between two nodes.
+	Distance func(from, to *Node) time.Duration
 	// Rand is the source of every choice.
 	Rand *rand.Rand
 	// Reached counts the rare branches that any node took, by package coverage's names.

@@ -205,7 +205,11 @@ func (c *Cluster) send(from *Node, addr string, lane peer.Lane, e *peer.Envelope
 	// Otherwise a lane is a connection, and keeps its order.
 	c.carry(m, func() {
 		last := &from.lastArrival[m.To.index][lane]
-		*last = max(*last, c.Now()+c.latency())
+		way := c.latency()
+		if c.Distance != nil {
+			way += c.Distance(from, m.To)
+		}
+		*last = max(*last, c.Now()+way)
 		c.time.At(*last, arrive)
 	})
 }

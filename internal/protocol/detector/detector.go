@@ -30,6 +30,8 @@ type Config struct {
 	Suspicion time.Duration
 	// Streams lets a node that takes appends be suspected sooner than that. See streams.go.
 	Streams bool
+	// WriterZones is as in node.Tuning. The other zones may be far away.
+	WriterZones []string
 	// ClientLag returns how long clients' requests are waiting to be read.
 	ClientLag func() time.Duration
 	// InTurns returns the total time that the node's turns have taken.

@@ -128,6 +128,7 @@ func (d *Detector) measureQueueing() (q Queueing) {
 // compareWork finds which partners are slow, as seen from here.
 func (d *Detector) compareWork(now, step time.Duration) {
 	var lags []*health.Lag
+	distances := d.distances()
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
 		if !d.isPartner(member.ID) {
@@ -142,7 +143,7 @@ func (d *Detector) compareWork(now, step time.Duration) {
 			delay = max(delay, now-s.work.awaited)
 		}
 		// A pong shows only the lane from the partner. The partner's own pings show the lane to it.
-		delay = max(delay, s.beat.Queueing)
+		delay = max(delay-distances[member.Zone], s.beat.Queueing)
 		s.work.lag.Measure(step, delay, d.margin(s, delay))
 		lags = append(lags, &s.work.lag)
 	}
@@ -150,6 +151,23 @@ func (d *Detector) compareWork(now, step time.Duration) {
 	if !sameNodes(d.latePartners(), d.own.Slow) {
 		d.news, d.changed = true, true
 	}
+}
+
+// distances returns how much of a round trip to a zone is no lateness, for those on the other side of the operator's line
+// between writers and standbys. That is what its nearest partner takes, and a quarter for jitter.
+func (d *Detector) distances() map[string]time.Duration {
+	if len(d.WriterZones) == 0 {
+		return nil
+	}
+	self, _ := d.host.Map.Member(d.host.ID())
+	distances := map[string]time.Duration{}
+	for i, s := range d.states() {
+		zone, allowed := d.host.Map.Members[i].Zone, s.work.quickest+s.work.quickest/4
+		if allowed > 0 && slices.Contains(d.WriterZones, zone) != slices.Contains(d.WriterZones, self.Zone) {
+			distances[zone] = min(cmp.Or(distances[zone], allowed), allowed)
+		}
+	}
+	return distances
 }
 
 // latePartners returns those that this node finds slow.

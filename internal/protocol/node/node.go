@@ -109,7 +109,7 @@ func New(given Config, w World) *Node {
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, WriterZones: c.Tuning.WriterZones, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
 	n.roll = silence.NewRoll(n.host, n.detector)
 	n.targets = relay.NewTargets(n.host, n.acceptForwarded, w.Inflow)
 	n.makeRelay(w)
