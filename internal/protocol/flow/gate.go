@@ -70,6 +70,12 @@ func (g *Gate) Rationing() bool { return g.rationing }
 // Spell tells the present spell of rationing from earlier ones. It is never 0 during one.
 func (g *Gate) Spell() uint64 { return g.spell }
 
+// IsFutile reports whether deep cuts have yet to shorten the delay, so that it may have another cause.
+func (g *Gate) IsFutile() bool { return g.futileFor > 0 }
+
+// Accepted returns how much of the delay is put down to such a cause.
+func (g *Gate) Accepted() time.Duration { return g.accepted }
+
 // Rate returns the cost a second that is granted while rationing.
 func (g *Gate) Rate() float64 { return g.rate.now }
 

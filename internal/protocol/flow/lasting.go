@@ -29,6 +29,15 @@ func (o *Overload) Took() { o.quietFor = 0 }
 // SawRationing notes that another member rations. Its backlog may yet come here, with a shard.
 func (o *Overload) SawRationing() { o.freeFor = 0 }
 
+// Misjudged notes that the node has rationed for a delay that appends didn't cause. That leaves a backlog, as an outage would.
+func (o *Overload) Misjudged() {
+	o.excusedFor = max(o.excusedFor, excuseFor(o.rationedFor))
+}
+
+func excuseFor(trouble time.Duration) time.Duration {
+	return min(timing.LastingOverload+timing.DrainsPerOutage*trouble, timing.LongestExcuse)
+}
+
 // Tick lets a step of time pass, however long. down counts the members that can't work.
 func (o *Overload) Tick(step time.Duration, rationing bool, down int) {
 	if down > o.down {
@@ -55,7 +64,7 @@ func (o *Overload) Tick(step time.Duration, rationing bool, down int) {
 	case down > 0 && o.troubledFor > timing.LongestExcuse && o.quietFor < timing.Outage:
 		// The cluster has had time to get used to its size.
 	case o.calmFor == 0:
-		o.excusedFor = max(o.excusedFor, min(timing.LastingOverload+timing.DrainsPerOutage*o.troubledFor, timing.LongestExcuse))
+		o.excusedFor = max(o.excusedFor, excuseFor(o.troubledFor))
 	case min(o.freeFor, o.calmFor) > timing.LastingOverload: // It has left no backlog.
 		o.excusedFor = 0
 	}

@@ -66,7 +66,10 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 	if r.full = was && log.Backlog() > grantingBacklog; r.full {
 		delay = max(delay, 2*timing.TargetDelay)
 	}
-	r.gate.Tick(now, min(step, timing.LongestTick), delay)
+	accepted := r.gate.Accepted()
+	if r.gate.Tick(now, min(step, timing.LongestTick), delay); r.gate.Accepted() > accepted {
+		r.overload.Misjudged()
+	}
 	if set.detector.View().Any(func(m *health.Member) bool { return m.Reachable && m.Said.Rationing }) {
 		r.overload.SawRationing()
 	}
@@ -85,6 +88,8 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 		}
 	}
 }
+
+func (r *rationing) isLasting() bool { return r.overload.IsLasting() && !r.gate.IsFutile() }
 
 func isDown(m *health.Member) bool {
 	return m.State == shardmap.Active && (!m.Usable || m.Said.Stuck)
@@ -171,5 +176,5 @@ func (s *Session) want(r *api.Request) {
 
 func (s *Session) grant(cost int) {
 	s.credits.unspent += cost
-	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost)), LastingOverload: s.set.rationing.overload.IsLasting()})
+	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost)), LastingOverload: s.set.rationing.isLasting()})
 }

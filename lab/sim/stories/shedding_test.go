@@ -84,3 +84,11 @@ func TestNothingIsShedInAFailover(t *testing.T) {
 	c.rate = 0.5 * cpuCapacity
 	c.expectNoFailure(10)
 }
+
+func TestNothingIsShedWhenTheRouteBetweenNodesGrowsLonger(t *testing.T) {
+	c := beginCrowd(t, sim.Config{}, 1000, 200, shedding)
+	for _, oneWay := range []time.Duration{10 * time.Millisecond, 75 * time.Millisecond} {
+		c.Distance = func(_, _ *sim.Node) time.Duration { return oneWay }
+		c.expectNoFailure(15)
+	}
+}
