@@ -170,10 +170,11 @@ func (s *Session) Rationed() bool {
 	return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.rationed && len(n.line) > 0 && n.way().healthy() })
 }
 
-// onRationed takes a node's word that it rations.
+// onRationed takes a node's word that it rations. It says so once in each spell, of which the last one's grants tell nothing.
 func (s *Session) onRationed(addr string) {
 	for _, n := range s.nodes {
 		if n.addr == addr {
+			n.overloadedUntil = 0
 			n.ration()
 		}
 	}

@@ -70,6 +70,12 @@ func (g *Gate) Rationing() bool { return g.rationing }
 // Spell tells the present spell of rationing from earlier ones. It is never 0 during one.
 func (g *Gate) Spell() uint64 { return g.spell }
 
+// BeginNewSpell has the rationing that is left count as another spell.
+func (g *Gate) BeginNewSpell() { g.spell++ }
+
+// IsPressed reports whether it rations, and clients have just had to wait for that. A spell outlasts its overload by a while.
+func (g *Gate) IsPressed() bool { return g.rationing && g.idleFor < timing.Sweep }
+
 // IsFutile reports whether deep cuts have yet to shorten the delay, so that it may have another cause.
 func (g *Gate) IsFutile() bool { return g.futileFor > 0 }
 

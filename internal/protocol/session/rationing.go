@@ -73,7 +73,11 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 	if set.detector.View().Any(func(m *health.Member) bool { return m.Reachable && m.Said.Rationing }) {
 		r.overload.SawRationing()
 	}
-	r.overload.Tick(step, r.gate.Rationing(), set.detector.View().Count(isDown))
+	lasted := r.overload.IsLasting()
+	r.overload.Tick(step, r.gate.IsPressed(), set.detector.View().Count(isDown))
+	if lasted && !r.overload.IsLasting() && r.gate.Rationing() {
+		r.gate.BeginNewSpell() // Clients that still have credit would otherwise believe their last grants for seconds.
+	}
 	if is := r.gate.Rationing(); is && !was {
 		set.logRationing("replication_delay", queueing, "request_delay", lag)
 	} else if was && !is {
