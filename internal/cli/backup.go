@@ -41,7 +41,8 @@ don't age out meanwhile.
 
 With --data or --from-archive, it copies what is left of a cluster that no longer runs.
 One directory of a cluster of three has every shard, but may lack the last events. Those of
-its last half minute are marked unsure, since it can't tell whether they were committed.
+its last half minute, or ten in a shard with many timers, are marked unsure, since it can't
+tell whether they were committed.
 Give both flags if the directories have given events up to an archive.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,

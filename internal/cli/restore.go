@@ -35,8 +35,8 @@ Events come back in their order, at new positions, and their retention starts
 again. Any cursor that the old cluster gave out is refused by the new one.
 
 Cursors that were saved in the cluster are moved to the same place among the
-events. A watch of a stream goes on exactly, unless retention or a loss had
-overtaken its cursor. That one says "resync" first, as does any other watch.
+events. A watch of a stream, or of a prefix of streams, goes on exactly, unless retention or
+a loss had overtaken its cursor. That one says "resync" first, as does a watch of anything else.
 
 The new cluster must have as many shards as the old, or a multiple of that. Each stream keeps
 its order, and saved cursors and groups go on exactly. Only a watcher of a shard must start

@@ -1,6 +1,8 @@
 # A clone of running machines deletes the original's objects
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: the clone has the input of the original after a pause. [The guarantees](../../docs/guarantees.md#the-fault-model) state it.
+**No fix.** Rank 404: A clone of running machines deletes a stopped or paused original's archived events. Keep clones from the bucket.
+
+[An independent review](../reviews/of-what-no-system-can-do.md) agreed: the clone has the input of the original after a pause. [The guarantees](../../docs/guarantees.md#the-fault-model) state it.
 
 **The limit.** A clone of running machines, with their memory, may delete archived events that the original needs, if the original is stopped or can't reach the bucket for the 30 minutes that their packs stay in the trash. Restart its nodes before they can reach the bucket.
 

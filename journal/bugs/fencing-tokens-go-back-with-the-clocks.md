@@ -1,6 +1,8 @@
 # Fencing tokens go back in a second recovery if the clocks are wrong together
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: nothing in reach knows the first recovery's tokens. [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
+**No fix.** Rank 410: Fencing tokens go back in a second recovery, or a second start from snapshots, if most clocks are behind. Give `--above`.
+
+[An independent review](../reviews/of-what-no-system-can-do.md) agreed: nothing in reach knows the first recovery's tokens. [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
 
 **The limit.** A second `recover` from a disk that knows nothing of the first gives out lower fencing tokens, if the clocks of the command and of half the nodes are behind the time of the first, and no archive has the first one's events. So does a second start on the same snapshots of all disks. Give `--above` to `recover`, or restore a backup with it.
 

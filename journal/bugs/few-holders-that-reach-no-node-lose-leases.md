@@ -1,6 +1,8 @@
 # Fewer than ten holders that reach no node for a TTL lose their leases, unless they have a linger
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: a whole TTL has passed without a renewal, and nothing tells these holders from dead ones. [The guarantees](../../docs/guarantees.md#leases-without-a-linger) state it.
+**No fix.** Rank 421: A few clients that reach no node for one TTL lose their leases that have no linger.
+
+[An independent review](../reviews/of-what-no-system-can-do.md) agreed: a whole TTL has passed without a renewal, and nothing tells these holders from dead ones. [The guarantees](../../docs/guarantees.md#leases-without-a-linger) state it.
 
 **The limit.** Fewer than ten holders that reach no node for a TTL lose their leases, unless they have a linger.
 

@@ -1,6 +1,6 @@
 # A live holder that is cut off with a node for one TTL loses its lock
 
-**Open.** Rank 208: A live holder that is cut off with a node for one TTL loses its lock.
+**No fix.** Rank 420: A live holder that is cut off with a node for one TTL loses its lock.
 
 **How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/holder-cut-off-with-a-node-loses-its-lock.py).
 

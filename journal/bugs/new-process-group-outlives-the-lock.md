@@ -1,6 +1,8 @@
 # A lock's command outlives the lock if it makes a new process group while its supervisor is frozen or starved
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: no lock can stop a process on a machine where nothing of ours runs, which is what fences are for. [The guarantees](../../docs/guarantees.md#locks) state it.
+**No fix.** Rank 411: A lock's command can outlive the lock, if it makes a new process group while its supervisor is frozen or starved. Fence its writes.
+
+[An independent review](../reviews/of-what-no-system-can-do.md) agreed: no lock can stop a process on a machine where nothing of ours runs, which is what fences are for. [The guarantees](../../docs/guarantees.md#locks) state it.
 
 **The limit.** A lock's command outlives the lock if it makes a new process group while its supervisor is frozen or starved. Fence its writes.
 

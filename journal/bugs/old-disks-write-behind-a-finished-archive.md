@@ -1,6 +1,8 @@
 # A restore knows nothing of writes that disks from before a finish have taken
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md#a-later-verdict) agreed that nothing in reach of a restore can tell. [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
+**No fix.** Rank 402: Disks that were copied before `archive finish` take writes if they are started. Until they reach the bucket, a restore lacks those and reports no loss.
+
+[An independent review](../reviews/of-what-no-system-can-do.md#a-later-verdict) agreed that nothing in reach of a restore can tell. [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
 
 **The limit.** If disks that were copied before `tideline archive finish` are started, they take writes. Until they have uploaded a snapshot, a restore from the archive lacks those writes and records no loss. Don't start such disks beside a finished archive that you will restore.
 

@@ -1,6 +1,8 @@
 # Status is clean while disks have rot that the scrub hasn't reached, so replacing another disk can lose events
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: no status can know of rot that came after the last read, and the loss takes three bad disks. [The guarantees](../../docs/guarantees.md#the-fault-model) state it.
+**No fix.** Rank 401: Status is clean while disks have rot that the scrub hasn't reached, so replacing another disk without a drain can lose events. The loss is reported.
+
+[An independent review](../reviews/of-what-no-system-can-do.md) agreed: no status can know of rot that came after the last read, and the loss takes three bad disks. [The guarantees](../../docs/guarantees.md#the-fault-model) state it.
 
 **The limit.** Status is clean while disks have rot that the scrub hasn't reached, so replacing another disk can lose events. Drain a node before you give up a disk that works.
 

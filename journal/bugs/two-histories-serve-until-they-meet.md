@@ -1,6 +1,8 @@
 # Two histories both acknowledge writes until they hear of each other
 
-**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: nodes that nothing of the new history reaches must serve. One part could be fixed, and [has been](packages-go-back-to-a-superseded-history.md). [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
+**No fix.** Rank 400: Nodes that `recover` gave up, or a moved cluster's old machines, acknowledge writes that the new history never gets, until they hear of it. Stop them first.
+
+[An independent review](../reviews/of-what-no-system-can-do.md) agreed: nodes that nothing of the new history reaches must serve. One part could be fixed, and [has been](packages-go-back-to-a-superseded-history.md). [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
 
 **The limit.** Nodes that `recover` gave up, or the old machines of a cluster that was moved by copying, acknowledge writes for as long as they are cut off from the new history and, with TLS, no Go client or command reaches both. It never gets those writes, which stay only on their disks. Stop such nodes first.
 

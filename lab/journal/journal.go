@@ -8,7 +8,8 @@
 //
 //	**Open.** Rank N: what a user sees, and what to do.
 //
-// Lower ranks are worse. The hundreds are the section of the known issues.
+// Lower ranks are worse. The hundreds are the section of the known issues. A bug that a reviewer agrees can't be
+// fixed begins that line with "**No fix.**", and has a rank in the 400s. The page ends with journal/bugs-without-a-test.md.
 package journal
 
 import (
@@ -32,10 +33,16 @@ type Entry struct {
 	Issue string
 }
 
+// IsOpen reports whether the entry is of a bug that may yet be fixed.
+func (e Entry) IsOpen() bool { return e.Rank != 0 && !e.HasNoFix() }
+
+// HasNoFix reports whether the entry is of a bug that can't be.
+func (e Entry) HasNoFix() bool { return e.Rank >= 400 }
+
 var (
 	titleLine      = regexp.MustCompile(`^# (.+)`)
 	supersededLine = regexp.MustCompile(`(?m)^\*\*Superseded\*\*(.+)`)
-	openLine       = regexp.MustCompile(`(?m)^\*\*Open\.\*\*(?: Rank ([1-3]\d\d): (.+))?`)
+	openLine       = regexp.MustCompile(`(?m)^\*\*(?:Open\.\*\*(?: Rank ([1-3]\d\d): (.+))?|No fix\.\*\*(?: Rank (4\d\d): (.+))?)`)
 )
 
 // Read returns the entries in one folder of the repository, by name.
@@ -72,11 +79,11 @@ func parse(file, text string) (Entry, error) {
 		entry.Superseded = match[1]
 	}
 	if match := openLine.FindStringSubmatch(text); match != nil {
-		rank, err := strconv.Atoi(match[1])
+		rank, err := strconv.Atoi(match[1] + match[3])
 		if err != nil {
-			return Entry{}, fmt.Errorf(`%s: write "**Open.** Rank N: text", with N in the 100s for lost data, a wrong answer or a hole in security, the 200s for a lost lease, and the 300s for the rest`, file)
+			return Entry{}, fmt.Errorf(`%s: write "**Open.** Rank N: text", with N in the 100s for lost data, a wrong answer or a hole in security, the 200s for a lost lease, and the 300s for the rest; or "**No fix.** Rank N: text", with N in the 400s`, file)
 		}
-		entry.Rank, entry.Issue = rank, match[2]
+		entry.Rank, entry.Issue = rank, match[2]+match[4]
 	}
 	return entry, nil
 }

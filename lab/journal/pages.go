@@ -31,12 +31,12 @@ const indexTail = `
 
 const issuesHead = `# Known issues
 
-These are the open bugs, worst first. Each has a test that is expected to fail, and a journal entry that says what was tried.
-Limits that any lease or quorum has are in the [guarantees](guarantees.md).
+These are the open bugs, worst first. Those in the first three lists have a test that is expected to fail, and a journal entry that says what was tried.
+Then come those that an independent reviewer agrees can't be fixed, and those that have no such test yet.
 `
 
-// sections are the headings of the known issues, for the ranks from 100, 200 and 300.
-var sections = []string{"Lost data, a wrong answer, or a hole in security", "A live lease is lost", "An outage, or a delay"}
+// sections are the headings of the known issues, for the ranks from 100, 200, 300 and 400.
+var sections = []string{"Lost data, a wrong answer, or a hole in security", "A live lease is lost", "An outage, or a delay", "No fix is possible"}
 
 // Pages returns the text of each generated page, by its path in the repository.
 func Pages(repository fs.FS) (map[string]string, error) {
@@ -52,9 +52,14 @@ func Pages(repository fs.FS) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	rest, err := fs.ReadFile(repository, "journal/bugs-without-a-test.md")
+	if err != nil {
+		return nil, err
+	}
+	_, lists, _ := strings.Cut(string(rest), "\n## ")
 	return map[string]string{
 		"journal/README.md":    generated + page,
-		"docs/known-issues.md": generated + knownIssues(bugs),
+		"docs/known-issues.md": generated + knownIssues(bugs) + "\n## " + lists,
 	}, nil
 }
 

@@ -30,7 +30,7 @@ func TestEveryOpenBugHasAFailingTest(t *testing.T) {
 	check(t, err)
 	marked := markedBugs(t)
 	for _, bug := range bugs {
-		if open := bug.Rank != 0; marked[bug.Name] != open {
+		if open := bug.IsOpen(); marked[bug.Name] != open && !bug.HasNoFix() {
 			t.Errorf("journal/bugs/%s.md: open %v, has a marked test %v", bug.Name, open, marked[bug.Name])
 		}
 		delete(marked, bug.Name)

@@ -1,0 +1,3 @@
+# Bugs without a test that shows them
+
+## Not yet shown by a test
