@@ -8,8 +8,8 @@
 
 **Cause.** To make room, the keeper deleted packs that the saved manifest still listed. The next start took them for lost.
 
-**Fix.** It renames such a pack to `packs/gone-ID` and empties it, which takes no room (`storage/packgone.go`). If even that fails, the pack stays.
+**Fix.** It renames such a pack to `packs/gone-NAME` and empties it, which takes no room (`storage/packgone.go`). If even that fails, the pack stays.
 
-**Cost.** Two syncs of directories for each such round.
+**Cost.** Two syncs of directories for each such round. After a rollback, 0.5.0 ignores tombstones, and reports the damage that it always did.
 
 **Test.** `TestPacksThatGoWithoutRoomForAManifestAreNoLoss`.

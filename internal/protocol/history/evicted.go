@@ -56,19 +56,13 @@ func joinNames(pages []*peer.StreamNames) *peer.StreamNames {
 	return all
 }
 
-// A sizedPart says that a namespace has so many bytes from an offset up to that of the next part.
-type sizedPart struct {
-	from  record.Offset
-	bytes uint64
-}
-
 // sizes is disk.History's Sizes for a range that may begin among the evicted records.
-func (s *Shard) sizes(q disk.StreamQuery, done func(parts []sizedPart, ok bool)) {
-	var parts []sizedPart
+func (s *Shard) sizes(q disk.StreamQuery, done func(parts []peer.SizedPart, ok bool)) {
+	var parts []peer.SizedPart
 	add := func(q disk.StreamQuery, sizes []uint64) {
 		for i, bytes := range sizes {
 			if from := q.PartStart(i); from < q.Range.To {
-				parts = append(parts, sizedPart{from, bytes})
+				parts = append(parts, peer.SizedPart{From: from, Bytes: bytes})
 			}
 		}
 	}

@@ -200,6 +200,9 @@ func (c *peerFetch) canUse(m peer.Fetched) bool {
 	if c.request.Checkpoint {
 		return m.Checkpoint != nil && m.Query.Shard == c.request.Query.Shard
 	}
+	if c.request.Sizes != nil {
+		return m.Sizes != nil && m.Query == c.request.Query
+	}
 	if c.request.Streams != nil {
 		return false // The query doesn't say which page of the listing it was.
 	}
@@ -233,7 +236,7 @@ func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
 	}
 	c := h.fetches[i]
 	h.fetches = slices.Delete(h.fetches, i, i+1)
-	if m.Checkpoint != nil || m.Streams != nil || m.Offer != nil || len(m.Piece) > 0 || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
+	if m.Checkpoint != nil || m.Streams != nil || m.Sizes != nil || m.Offer != nil || len(m.Piece) > 0 || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
 		h.Count(coverage.FetchedFromPeer)
 		c.done(m, nil)
 		return
@@ -253,13 +256,24 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 		s.replica.SendCheckpoint(from, m)
 		return
 	}
-	if m.Stretches {
+	if m.Sizes != nil {
+		s.measureFor(from, m)
+		return
+	}
+	if m.Stretches && m.Streams == nil {
 		s.all.Answer(from.Addr, m, peer.Fetched{Stretches: s.stretches()})
 		return
 	}
 	if m.Streams != nil {
 		q := disk.StreamQuery{Prefix: m.Query.Filter.Name, After: *m.Streams, Range: m.Query.Range, Limit: m.Query.MaxRecords}
-		s.findStreamsHere(q, record.Floors{{Offset: q.Range.From}}, func(found *peer.StreamNames) { s.all.Answer(from.Addr, m, peer.Fetched{Streams: found}) })
+		answer := func(found *peer.StreamNames, held []record.Stretch) {
+			s.all.Answer(from.Addr, m, peer.Fetched{Streams: found, Stretches: held})
+		}
+		if floors := (record.Floors{{Offset: q.Range.From}}); m.Stretches {
+			s.findHeldStreams(q, floors, answer)
+		} else {
+			s.findStreamsHere(q, floors, func(found *peer.StreamNames) { answer(found, nil) })
+		}
 		return
 	}
 	if m.Piece != nil {

@@ -104,31 +104,47 @@ func (s *Shard) lastInEffect(name string, to record.Offset, startOf func(string)
 	})
 }
 
-// findStreams asks this node's disk, or else a peer's. It gives nil if none can answer.
+// findStreams asks this node's disk, or else a peer's, or else several. It gives nil if they can't answer.
 func (s *Shard) findStreams(q disk.StreamQuery, done func(*peer.StreamNames)) {
 	s.findStreamsHere(q, s.Info().Floors(), func(found *peer.StreamNames) {
 		if found != nil {
 			done(found)
 			return
 		}
-		s.all.askNext(&peerFetch{
-			request: peer.Fetch{Query: record.Query{Shard: s.ID, Range: q.Range, Filter: record.Filter{Class: record.Streams, Name: q.Prefix}, MaxRecords: q.Limit}, Streams: &q.After},
-			sources: s.sources(0, s.segment.Epoch),
-			done:    func(answer peer.Fetched, _ error) { done(answer.Streams) },
-		})
+		s.all.askNext(&peerFetch{request: s.streamsRequest(q), sources: s.sources(0, s.segment.Epoch), done: func(answer peer.Fetched, _ error) {
+			if answer.Streams != nil {
+				done(answer.Streams)
+			} else {
+				s.gatherStreams(q, done)
+			}
+		}})
 	})
 }
 
-// findStreamsHere leaves out only what the asker's floors, or trims within q's range, have removed. This node may know of later ones.
+func (s *Shard) streamsRequest(q disk.StreamQuery) peer.Fetch {
+	return peer.Fetch{Query: record.Query{Shard: s.ID, Range: q.Range, Filter: record.Filter{Class: record.Streams, Name: q.Prefix}, MaxRecords: q.Limit}, Streams: &q.After}
+}
+
+// findStreamsHere gives nil unless the disk has all of q's range.
 func (s *Shard) findStreamsHere(q disk.StreamQuery, floors record.Floors, done func(*peer.StreamNames)) {
 	if !s.holds(q.Range) {
 		done(nil)
 		return
 	}
+	s.listOnDisk(q, floors, func(found *peer.StreamNames) {
+		if !s.holds(q.Range) {
+			found = nil
+		}
+		done(found)
+	})
+}
+
+// listOnDisk leaves out only what the asker's floors, or trims within q's range, have removed. This node may know of later ones.
+func (s *Shard) listOnDisk(q disk.StreamQuery, floors record.Floors, done func(*peer.StreamNames)) {
 	q.Shard, q.Limit, q.Removal = s.ID, min(max(q.Limit, 1), maxListed), &record.Removal{Floors: floors, Trims: s.Trims.All(), Purged: q.Range.To}
 	damage := s.all.Disk.Damage()
 	s.all.Disk.Streams(q, func(names []string, through string, ok bool) {
-		if ok && s.all.Disk.Damage() == damage && s.holds(q.Range) {
+		if ok && s.all.Disk.Damage() == damage {
 			done(&peer.StreamNames{Names: names, Through: through})
 		} else {
 			done(nil)

@@ -89,6 +89,7 @@ func (s *Shard) recount(t *tally, from record.Offset) {
 			return
 		}
 		t.overtaken++
+		t.short = false
 		t.replaceBelow(end, counted.all())
 		t.estimated, t.measuredAt, t.measuredTo, t.recountedAt = false, began, end.offset, s.all.Now()
 	})

@@ -21,8 +21,8 @@ type Trims interface {
 	End() record.Offset
 	All() map[string]record.Trim
 	Forgotten() record.Floors
-	// AllIn returns every trim in a checkpoint's section. It may be called outside a turn.
-	AllIn(section []byte) (map[string]record.Trim, error)
+	// AllIn returns what All and Forgotten would for a checkpoint's section. It may be called outside a turn.
+	AllIn(section []byte) (map[string]record.Trim, record.Floors, error)
 }
 
 // purging is what a node knows of a shard's trims on their way off the disks.
@@ -33,7 +33,7 @@ type purging struct {
 	// forgotten is what the trims' Forgotten was at forgottenAt.
 	forgotten   record.Floors
 	forgottenAt time.Duration
-	// copied has a checkpoint's trims, for a home that is no replica. They count as far as their records are below copiedTo.
+	// copied has a checkpoint's trims, for a node that is no replica. They count as far as their records are below copiedTo.
 	copied   map[string]record.Trim
 	copiedTo record.Offset
 	// copiedIn is the history in which they were taken. A recovery may make them void.
@@ -186,17 +186,21 @@ func (s *Shard) Removal() *record.Removal {
 	return removal
 }
 
-// LacksTrims reports whether a node that is no replica, and so has no state, should take the trims of its checkpoint.
+// LacksTrims reports whether a node that is no replica, and so has no state, should take the trims of a checkpoint.
+// One that is no home needs them only for as long as it can't release its records.
 func (s *Shard) LacksTrims() bool {
 	p, info := &s.purging, s.Info()
 	current := p.copiedTo == info.Purged && p.copiedIn == s.all.Map.History()
-	return info.Purged > 0 && !current && s.IsHome() && s.all.Disk.Checkpointed(s.ID) >= max(info.Purged, info.Fork.At)
+	return info.Purged > 0 && !current && (s.IsHome() || (s.released < s.segment.Start || !s.releaseHolds()) && s.mayHoldTrimmed())
 }
 
 // OfferTrims takes those of a checkpoint at an offset, if it has all that are being purged.
-func (s *Shard) OfferTrims(next record.Offset, trims map[string]record.Trim) {
+func (s *Shard) OfferTrims(next record.Offset, trims map[string]record.Trim, forgotten record.Floors) {
 	if purged := s.Info().Purged; next >= purged {
 		s.purging.copied, s.purging.copiedTo, s.purging.copiedIn = trims, purged, s.all.Map.History()
+		if forgotten.Reach(s.purging.forgotten) {
+			s.purging.forgotten = forgotten
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -22,6 +23,8 @@ type tally struct {
 	series
 	// stale is set if the disk should be asked again, estimated while its answer is in the series, and rough if that may count any record.
 	stale, measuring, estimated, rough bool
+	// short is set if that answer lacks records, which no disk could measure.
+	short bool
 	// roundedUp is set if the last estimate was asked to err on the high side.
 	roundedUp bool
 	// No estimate is made before measureAt, nor before exactUntil, since a quota needs better.
@@ -92,7 +95,7 @@ func (all *tallies) regroup(floors record.Floors) {
 }
 
 // UsedFrom returns about how many bytes of records a namespace's retained events take in the shard, from an offset on. It takes
-// the prefix of one of the floors. known is unset on a node that is no replica, and until the disk has been measured.
+// the prefix of one of the floors. known is unset on a node that is no replica, and until all records have been measured.
 // With roundUp an estimate errs on the high side: one that is too low would never start the exact count that a trim needs.
 func (s *Shard) UsedFrom(prefix string, from record.Offset, roundUp bool) (bytes uint64, known bool) {
 	t, floor := s.tallyOf(prefix)
@@ -106,7 +109,7 @@ func (s *Shard) UsedFrom(prefix string, from record.Offset, roundUp bool) (bytes
 		t.roundedUp = roundUp
 		s.measure(t, floor)
 	}
-	return t.from(from), known
+	return t.from(from), known && !t.short
 }
 
 func (s *Shard) tallyOf(prefix string) (t *tally, floor record.Offset) {
@@ -134,18 +137,20 @@ func (s *Shard) Hidden() *record.Removal {
 	return &record.Removal{Floors: s.Info().Floors(), Trims: s.Trims.All(), Purged: Unbounded}
 }
 
+func (s *Shard) sizesQuery(prefix string, r record.Range) disk.StreamQuery {
+	void := disk.NewVoid(s.Void(record.Range{From: s.Info().Base(), To: r.To}))
+	return disk.StreamQuery{Shard: s.ID, Prefix: prefix, Range: r, Limit: 2 * samplesPerTally, Removal: s.Hidden(), Void: void}
+}
+
 // measure replaces all that a tally has counted so far by what the disk says.
 func (s *Shard) measure(t *tally, floor record.Offset) {
 	next, total, began := s.tallies.next, t.total, s.all.Now()
-	q := disk.StreamQuery{Shard: s.ID, Prefix: t.prefix, Range: record.Range{From: min(floor, next), To: next}, Limit: 2 * samplesPerTally, Removal: s.Hidden()}
-	q.Rough = s.mayCountRoughly()
-	q.RoundUp = t.roundedUp
-	q.Void = disk.NewVoid(s.Void(record.Range{From: s.Info().Base(), To: next}))
+	q := s.sizesQuery(t.prefix, record.Range{From: min(floor, next), To: next})
+	q.Rough, q.RoundUp = s.mayCountRoughly(), t.roundedUp
 	t.measuring, t.stale, t.rough = true, false, q.Rough
 	s.all.Sync(func() {
-		_, local := s.splitAtEviction(q)
-		t.stale = t.stale || !s.holds(local.Range)
-		s.sizes(q, func(parts []sizedPart, ok bool) {
+		t.stale = t.stale || s.IsHome() && s.awaitsRefill()
+		s.measureWhole(q, func(parts []peer.SizedPart, ok, whole bool) {
 			now := s.all.Now()
 			t.measuring, t.measureAt = false, now+max(measureRest*(now-began), timing.LongestMarkGap)
 			if !ok {
@@ -155,10 +160,10 @@ func (s *Shard) measure(t *tally, floor record.Offset) {
 			var measured []sample
 			var sum int64
 			for _, part := range parts {
-				measured, sum = append(measured, sample{offset: part.from, total: sum}), sum+int64(part.bytes)
+				measured, sum = append(measured, sample{offset: part.From, total: sum}), sum+int64(part.Bytes)
 			}
 			t.replaceBelow(sample{offset: next, total: total}, append(measured, sample{offset: next, total: sum}))
-			t.estimated = true
+			t.estimated, t.short, t.stale = true, !whole, t.stale || !whole
 		})
 	})
 }

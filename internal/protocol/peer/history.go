@@ -34,8 +34,23 @@ type Fetch struct {
 	Piece *PackPiece `cbor:"5,keyasint,omitempty"`
 	// Streams asks for the names of the streams that the query picks which come after this one, and for no records.
 	Streams *string `cbor:"40,keyasint,omitempty"`
-	// Stretches asks which of the shard's records the disk holds, and for none of them.
+	// Stretches asks which of the shard's records the disk holds, and for none of them. With Streams, it asks about those records, however few.
 	Stretches bool `cbor:"113,keyasint,omitempty"`
+	// Sizes asks how many bytes the namespace with the filter's name has in the query's range. It needs cluster version 5.
+	Sizes *SizesAsk `cbor:"87,keyasint,omitempty"`
+}
+
+// A SizesAsk says which namespaces and trims a node must know of to answer. The rest is as in disk.StreamQuery.
+type SizesAsk struct {
+	TableRevision  uint64
+	TrimsEnd       record.Offset
+	Rough, RoundUp bool
+}
+
+// A SizedPart says that a namespace has so many bytes from an offset up to that of the next part.
+type SizedPart struct {
+	From  record.Offset
+	Bytes uint64
 }
 
 // StreamNames is what disk.History's Streams gives.
@@ -89,6 +104,8 @@ type Fetched struct {
 	Streams *StreamNames `cbor:"40,keyasint,omitempty"`
 	// Stretches answers a Fetch's Stretches.
 	Stretches []record.Stretch `cbor:"113,keyasint,omitempty"`
+	// Sizes answers a Fetch's Sizes, if the node holds all of that range.
+	Sizes []SizedPart `cbor:"87,keyasint,omitempty"`
 	// Thinned says that some of the records are below a namespace's floor, by the map of MapVersion.
 	Thinned bool `cbor:"41,keyasint,omitempty"`
 	// InPack tells repair that its next page is in the same pack, which the peer has just had to load whole.

@@ -136,13 +136,14 @@ func (s *Shard) copyCheckpointIfDue() {
 	if s.copyingCheckpoint || s.state.saving {
 		return
 	}
-	needsIndex := s.History.IsHome() && !s.History.KnowsEpochs()
+	needsIndex, needsTrims := s.History.IsHome() && !s.History.KnowsEpochs(), s.History.LacksTrims()
+	info, own := s.Info(), s.log.Disk.Checkpointed(s.ID)
 	switch {
 	case s.History.LacksCheckpoint() && s.History.HasRoomToRepair(s.log.Disk.Usage()):
 		s.copyCheckpoint(s.saveCopy)
-	case needsIndex && s.log.Disk.Checkpointed(s.ID) >= s.Info().Start(), s.History.LacksTrims():
+	case needsIndex && own >= info.Start(), needsTrims && own >= max(info.Purged, info.Fork.At):
 		s.loadIndex()
-	case needsIndex:
+	case needsIndex, needsTrims: // A disk without room for a checkpoint gets some by purging.
 		s.copyCheckpoint(nil)
 	}
 }
@@ -176,7 +177,7 @@ func (s *Shard) canCopy(c *decodedCheckpoint) bool {
 func (s *Shard) takeCopy(c *decodedCheckpoint) {
 	s.History.OfferIndex(c.Index)
 	if c.ForkedIn >= s.Info().Fork.Epoch { // Otherwise the shard may have gone on without some of them.
-		s.History.OfferTrims(c.Next, c.trims)
+		s.History.OfferTrims(c.Next, c.trims, c.forgotten)
 	}
 }
 
@@ -192,8 +193,9 @@ type decodedCheckpoint struct {
 	checkpoint
 	bytes                    int
 	restoreDedup, restoreApp func()
-	// trims are for a node that doesn't take up the state.
-	trims map[string]record.Trim
+	// trims and forgotten are for a node that doesn't take up the state.
+	trims     map[string]record.Trim
+	forgotten record.Floors
 }
 
 // decodeCheckpoint calls done with what data holds, or with why it can't be decoded.
@@ -211,7 +213,7 @@ func (s *Shard) decodeCheckpoint(data []byte, done func(*decodedCheckpoint, erro
 			return
 		}
 		if i := slices.IndexFunc(c.Sections, func(s Section) bool { return s.Name == api.StreamsMachine }); i >= 0 {
-			c.trims, _ = trims.AllIn(c.Sections[i].Data) // The App has just decoded it.
+			c.trims, c.forgotten, _ = trims.AllIn(c.Sections[i].Data) // The App has just decoded it.
 		}
 	}, func() { done(c, err) })
 }

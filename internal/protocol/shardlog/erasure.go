@@ -12,7 +12,11 @@ import (
 // and homes keep their checkpoints beyond every purge. Any other node may still have one from its time as a replica.
 
 // eraseTimersIfDue has such a node delete its checkpoint, if that is from before a purge and has timers.
+// First it takes the trims that it needs to purge any records that it has from that time.
 func (s *Shard) eraseTimersIfDue() {
+	if s.mayDeleteCheckpoint() {
+		s.copyCheckpointIfDue()
+	}
 	saved := s.log.Disk.Checkpointed(s.ID)
 	if saved == 0 || saved == s.withoutTimers || saved >= s.Info().WholeFrom() || !s.mayDeleteCheckpoint() {
 		return

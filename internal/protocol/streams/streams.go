@@ -294,10 +294,9 @@ func decodeSection(section []byte) (trims map[string]record.Trim, forgotten reco
 	return trims, from.Forgotten, err
 }
 
-// AllIn returns every trim in a checkpoint's section.
-func (*Machine) AllIn(section []byte) (map[string]record.Trim, error) {
-	trims, _, err := decodeSection(section)
-	return trims, err
+// AllIn returns what All and Forgotten would for a checkpoint's section.
+func (*Machine) AllIn(section []byte) (map[string]record.Trim, record.Floors, error) {
+	return decodeSection(section)
 }
 
 // Decode implements machine.Machine.

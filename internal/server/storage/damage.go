@@ -58,10 +58,10 @@ func (s *soundness) note() { s.finding.Store(s.findings.Add(1)) }
 
 // loadSoundness takes up what earlier boots knew.
 func (e *env) loadSoundness() error {
-	if err := e.loadUnread(); err != nil {
+	_, err := e.dir.fs.Stat(e.dir.join(soundName))
+	if err := e.loadUnread(err == nil); err != nil {
 		return err
 	}
-	_, err := e.dir.fs.Stat(e.dir.join(soundName))
 	if isDamage(err) {
 		e.sound.note()
 		if _, err = e.dir.fs.Stat(e.dir.join(soundLogName)); isDamage(err) {

@@ -132,7 +132,7 @@ func (p *packs) adoptNewest(folders []string, buried map[packID]bool) error {
 			p.nextID, p.unsaved, err = packID(number+1)*packsPerFolder, true, p.reportUnreadable(folder.path, err)
 		}
 		for _, f := range files {
-			for buried[p.nextID] {
+			for p.nextID < f.id && buried[p.nextID] {
 				p.nextID++
 			}
 			if err == nil && f.id >= p.nextID {

@@ -1,15 +1,16 @@
 package storage
 
 import (
-	"fmt"
 	"path"
 	"slices"
+	"strings"
 )
 
 // A start takes a pack that is listed and missing for lost. So on a disk with no room for a manifest, a pack that
 // is no longer needed leaves a tombstone: it is renamed and emptied, which takes no room, and goes after the next save.
 
-func tombstoneOf(id packID) string { return fmt.Sprint("gone-", uint64(id)) }
+// tombstonePrefix comes before all of the pack's name, since an earlier release knows no tombstones, and may give its id to another.
+const tombstonePrefix = "gone-"
 
 // bury frees the room of doomed packs that the manifest may still list, and returns the doomed files that may be deleted.
 // It needs the work lock.
@@ -18,10 +19,11 @@ func (p *packs) bury(doomed []string) (deletable []string) {
 	for _, name := range doomed {
 		// A table that is missing is only made again.
 		if f, isPack := parsePackName(path.Base(name)); isPack {
-			if p.failure() != nil || p.dir.fs.Rename(p.dir.join(name), p.dir.join(tombstoneOf(f.id))) != nil {
+			tombstone := tombstonePrefix + f.base()
+			if p.failure() != nil || p.dir.fs.Rename(p.dir.join(name), p.dir.join(tombstone)) != nil {
 				continue // It waits for the manifest.
 			}
-			tombstones, folders = append(tombstones, tombstoneOf(f.id)), append(folders, f.id.folder())
+			tombstones, folders = append(tombstones, tombstone), append(folders, f.id.folder())
 		}
 		deletable = append(deletable, name)
 	}
@@ -48,14 +50,14 @@ func (p *packs) bury(doomed []string) (deletable []string) {
 func (p *packs) forgetBuried(names []string) (buried map[packID]bool) {
 	buried = make(map[packID]bool)
 	for _, name := range names {
-		var id packID
-		if _, err := fmt.Sscanf(name, "gone-%d", &id); err == nil && name == tombstoneOf(id) {
-			buried[id], p.flags, p.unsaved = true, append(p.flags, name), true
+		base, isTombstone := strings.CutPrefix(name, tombstonePrefix)
+		f, ok := parsePackName(base)
+		if !isTombstone || !ok {
+			continue
 		}
-	}
-	for info := range p.all {
-		if buried[info.id] {
-			p.inspect(info.shard, func(s *shardPacks) { s.remove(info) })
+		buried[f.id], p.flags, p.unsaved = true, append(p.flags, name), true
+		if info, listed := p.info(f); listed {
+			p.inspect(f.shard, func(s *shardPacks) { s.remove(info) })
 		}
 	}
 	return buried

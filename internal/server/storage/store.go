@@ -17,7 +17,7 @@
 //	log/marker, log-has-marker
 //	                        show that log/ has not been emptied (marker.go)
 //	packs/N/ID-SHARD-T.pack older records of one shard, sorted by stream (packs.go)
-//	packs/gone-ID           a pack that was deleted without room for a manifest (packgone.go)
+//	packs/gone-*            a pack that was deleted without room for a manifest (packgone.go)
 //	packs/tables/           for each shard, which packs may have each stream (packindex.go)
 //	manifest                the list of packs and tables (manifest.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)

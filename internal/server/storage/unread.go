@@ -70,14 +70,17 @@ func (u *unreadFiles) forgetTakenBack() {
 	}
 }
 
-// loadUnread takes up the findings of earlier boots.
-func (e *env) loadUnread() error {
+// loadUnread takes up the findings of earlier boots. A sound disk has none, but an earlier release may have left their flags.
+func (e *env) loadUnread(sound bool) error {
 	names, err := e.dir.fs.List(e.dir.path)
 	for _, name := range names {
 		var file unreadFile
 		if _, err := fmt.Sscanf(strings.TrimPrefix(name, unreadPrefix), "%d-%s", &file.intact, &file.name); err == nil && name == file.flag() && !strings.HasSuffix(name, tempSuffix) {
-			e.sound.unread.set(file, true)
-			e.sound.note()
+			if sound {
+				_ = e.dir.remove(name) // The next start tries again.
+			} else {
+				e.sound.unread.set(file, true)
+			}
 		}
 	}
 	return err

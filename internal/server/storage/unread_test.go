@@ -137,3 +137,19 @@ func TestAReadWithoutADescriptorFindsNoDamage(t *testing.T) {
 		t.Fatal("a sound file is called damaged")
 	}
 }
+
+// A release that knows neither may have mended the damage, and given the pack's id to another.
+func TestFlagsAndTombstonesThatARollbackHasOutdatedMeanNothing(t *testing.T) {
+	m, log := packedLog(t, 2, 100)
+	var other packFile
+	for info := range m.store.records.packs.all {
+		other = info.packFile
+	}
+	other.written++
+	m.stop()
+	m.must(m.root().sub(packsDir).replace(tombstonePrefix+other.base(), nil))
+	m.must(m.root().replace(unreadFile{name: other.base()}.flag(), nil))
+	if m.start(); !disktest.Holds(m, log.Runs) || m.store.Damage() != 0 || m.store.LostRecords() {
+		t.Fatalf("the disk lacks records, or its Damage is %d", m.store.Damage())
+	}
+}
