@@ -57,6 +57,8 @@ type Usage struct {
 	// with all that is no history, is within an eighth of that or over it.
 	// BeyondLimit is set while it is over by more than an eighth.
 	NearLimit, BeyondLimit bool
+	// Purging is set, on a disk with a limit, while the sizes may count many events that the last Removals' trims remove.
+	Purging bool
 	// Keeps counts the calls of Keep that this Usage goes by.
 	Keeps int
 	// Excess is set while the history is over the limit. History is the intact records, each once, of the shards

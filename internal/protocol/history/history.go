@@ -109,6 +109,7 @@ type History struct {
 	passes     passBook
 	archiver   archiver
 	excessLog  excessLog
+	purgeFirst purgeFirst
 	keeping    keeping
 	recounts   recounts
 	losses     []seenLoss

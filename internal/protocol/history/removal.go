@@ -30,6 +30,9 @@ type purging struct {
 	// seen has when this node had first applied the trims below some offsets, and due is the highest whose wait is over.
 	seen []shardmap.Mark
 	due  record.Offset
+	// weight and hurried are for a log that is over its limit. Below hurried, the wait has been ended early (purgefirst.go).
+	weight  weight
+	hurried record.Offset
 	// forgotten is what the trims' Forgotten was at forgottenAt.
 	forgotten   record.Floors
 	forgottenAt time.Duration
@@ -220,7 +223,7 @@ func (s *Shard) followRemovals(report *shardmap.Progress, usage disk.Usage, now 
 		p.forgotten, p.forgottenAt = f, now
 	}
 	for len(p.seen) > 0 && now-p.seen[0].Age >= wait {
-		p.due, p.seen = p.seen[0].Offset, p.seen[1:]
+		p.due, p.seen = max(p.due, p.seen[0].Offset), p.seen[1:]
 	}
 	report.Remember, report.Purge, report.Forget = s.Remember, min(p.due, report.Saved), s.lostStubs()
 }

@@ -28,7 +28,10 @@ func (h *History) MoveHorizons(now time.Duration) {
 		return
 	}
 	h.lastReport = now
-	current := h.measuredAsKept(usage)
+	current, excess := h.measuredAsKept(usage), h.excess(usage)
+	if h.awaitsPurge(usage, now) {
+		excess = nil
+	}
 	floors := make([]disk.Floor, len(h.shards))
 	var reports []shardmap.Progress
 	for _, s := range h.shards {
@@ -38,7 +41,7 @@ func (h *History) MoveHorizons(now time.Duration) {
 		report := s.replica.Report()
 		s.followRemovals(&report, usage, now)
 		if current {
-			report.Excess = s.committedBelow(h.excess(usage)[s.ID])
+			report.Excess = s.committedBelow(excess[s.ID])
 			s.reviewRelease(usage)
 		}
 		if h.Map.Wants(report) {

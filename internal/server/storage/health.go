@@ -4,7 +4,9 @@ import "github.com/harborline/tideline/internal/protocol/disk"
 
 // Usage implements disk.Health. It is up to a tick out of date, and its sizes a tick more for each thousand files.
 func (s *Store) Usage() disk.Usage {
+	purging := s.maxBytes > 0 && s.purgesDone.Load() != s.purgesAsked.Load() // It must be from before the sizes.
 	usage := s.space.usage()
+	usage.Purging = purging
 	usage.ReadingFor = max(longestSince(s.readers.began), longestSince(s.checkpoints.reading[:]))
 	usage.Packed, usage.PacksWithin = s.packedBytes.Load(), s.packAfter
 	return usage

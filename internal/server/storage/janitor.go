@@ -71,6 +71,9 @@ func (s *Store) walk() (busy bool) {
 // measure brings Usage up to date.
 func (s *Store) measure() {
 	keeps := s.records.keptShards().calls
+	if asked := s.purgesAsked.Load(); asked != s.purgesDone.Load() && (s.maxBytes == 0 || s.records.hasPurged()) {
+		defer s.purgesDone.Store(asked)
+	}
 	logBytes, excess, tooLarge := s.records.measure(s.maxBytes)
 	s.records.tooLarge = tooLarge
 	_, checkpointBytes := s.checkpoints.list()

@@ -100,6 +100,8 @@ type shardPacks struct {
 	// removal is the latest that the node has given, or nil. purgeDue is set if it or the packs have changed since the purger looked.
 	removal  *record.Removal
 	purgeDue bool
+	// purgedTo is the Purged of the last removal that the purger has finished with.
+	purgedTo record.Offset
 }
 
 // An entry of a pack has the pack's id in place of a log file's contents and place.

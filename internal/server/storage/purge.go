@@ -47,9 +47,26 @@ func thinningBy(removal *record.Removal, first, end record.Offset) thinning {
 
 // Remove implements disk.History.
 func (s *Store) Remove(shard record.ShardID, removal *record.Removal) {
+	var rose bool
 	s.records.packs.inspect(shard, func(s *shardPacks) {
 		s.purgeDue = s.purgeDue || !removeTheSame(cmp.Or(s.removal, noRemoval), removal)
+		rose = removal.Purged > cmp.Or(s.removal, noRemoval).Purged
 		s.removal = removal
+	})
+	if rose {
+		s.purgesAsked.Add(1)
+	}
+}
+
+// hasPurged reports whether the trims that are due have been applied to every pack, and no closed log file waits for them.
+func (l *recordLog) hasPurged() bool {
+	purged := true
+	for _, shard := range l.packs.shardIDs() {
+		l.packs.inspect(shard, func(s *shardPacks) { purged = purged && s.purgedTo >= cmp.Or(s.removal, noRemoval).Purged })
+	}
+	floors := l.floors.Load()
+	return purged && floors != nil && !slices.ContainsFunc(l.catalog.list(), func(f *file) bool {
+		return !l.isActive(f) && l.catalog.anySpan(f, l.mayBeTrimmed) && l.catalog.anySpan(f, l.needs(*floors))
 	})
 }
 
@@ -116,6 +133,9 @@ func (p *purger) purgeShard(shard record.ShardID, floor disk.Floor) (whole bool)
 			p.pace.share = mostPackShare
 		}
 		whole = p.awaitRoom() && p.purge(info, floor, removal) && whole
+	}
+	if whole {
+		packs.inspect(shard, func(s *shardPacks) { s.purgedTo = removal.Purged })
 	}
 	return whole
 }

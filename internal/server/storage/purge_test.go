@@ -306,3 +306,20 @@ func TestRecordsPastAClosedEndAreNotMeasured(t *testing.T) {
 		})
 	}
 }
+
+func TestUsageSaysPurgingUntilItsSizesLackTheTrimmedEvents(t *testing.T) {
+	m := newMachine(t, withPacks, func(m *machine) { m.maxBytes = 1 << 20 })
+	for offset := range record.Offset(100) {
+		data := make([]byte, 1000)
+		for i := range data {
+			data[i] = byte(m.rng.Uint32())
+		}
+		m.appendSynced(record.Run{Epoch: 1, First: offset, Records: []record.Record{record.New(record.Event, "s", record.Origin{}, false, data)}})
+	}
+	m.awaitPacks()
+	m.store.Remove(0, &record.Removal{Trims: map[string]record.Trim{"s": {Before: 100, At: 100}}, Purged: 101})
+	m.eventually("the purge has ended", func() bool { return !m.store.Usage().Purging })
+	if left := m.store.records.packs.history(keptShards{}); left > 50_000 {
+		t.Fatalf("%d bytes are still history", left)
+	}
+}

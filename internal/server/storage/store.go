@@ -64,6 +64,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -181,7 +182,9 @@ type Store struct {
 	scrub                                        scrubState
 	janitorWake                                  signal
 	background                                   sync.WaitGroup
-	closeOnce                                    sync.Once
+	// purgesAsked counts the times that a Removal's Purged has risen, and purgesDone those that Usage has followed.
+	purgesAsked, purgesDone atomic.Uint64
+	closeOnce               sync.Once
 }
 
 var _ disk.Disk = (*Store)(nil)

@@ -22,7 +22,10 @@ func (d *Disk) Remove(shard record.ShardID, removal *record.Removal) {
 	}
 	for _, e := range d.image.epochs {
 		if e.shard == shard && (e.thinnedBy != removal || e.lowestAdded < end) {
-			d.image.thin(e, removal, end)
+			before := d.image.logBytes
+			if d.image.thin(e, removal, end); d.image.logBytes < before {
+				d.usage.Excess = nil
+			}
 			e.thinnedBy, e.lowestAdded = removal, ^record.Offset(0)
 		}
 	}

@@ -75,3 +75,13 @@ func TestAWriterThatLacksTheHistoryCountsItOrSaysThatItCannot(t *testing.T) {
 	}
 	s.expect(!s.useOf("busy/").Partial, "the count stays partial, though the homes have the records")
 }
+
+func TestDeletedEventsPushOutNoLiveOnes(t *testing.T) {
+	s := begin(t, sim.Config{MaxBytes: 100_000, Retention: 24 * time.Hour})
+	s.appendKilobytes("oldest", 20)
+	s.appendKilobytes("runaway", 70)
+	s.client.Delete("runaway", nil).Must()
+	s.appendKilobytes("newest", 12)
+	s.Run(5 * time.Second)
+	s.expect(len(s.client.Read("oldest")) == 20, "%d of 20 old events are left", len(s.client.Read("oldest")))
+}

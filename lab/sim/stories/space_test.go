@@ -251,9 +251,10 @@ func TestANodeWithManyEpochsOfManyShardsCopiesWhatItMissed(t *testing.T) {
 // The quiet shard's records fit one page, which would give its old ones the date of its last.
 func TestAPageForRepairHasRecordsOfOneAge(t *testing.T) {
 	s := begin(t, sim.Config{Retention: time.Hour})
-	s.save("old")
+	s.save("old", "old too")
 	s.Run(20 * time.Second)
-	s.save("new")
+	s.save("new", "new too")
+	s.Run(20 * time.Second)
 	pages := s.overhear(func(m sim.Message) bool { return len(m.Fetched) > 0 })
 	s.Nodes[0].Wipe()
 	s.Nodes[0].Start()
@@ -266,5 +267,5 @@ func TestAPageForRepairHasRecordsOfOneAge(t *testing.T) {
 			}
 		}
 	}
-	s.expect(len(events) >= 2 && slices.Max(events) == 1, "the pages have %v events", events)
+	s.expect(len(events) >= 2 && slices.Max(events) == 2, "the pages have %v events", events)
 }
