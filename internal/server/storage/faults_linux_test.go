@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,6 +23,7 @@ var faultSteps = flag.Int("fault-steps", 25, "how many steps TestAFaultAtAnyStep
 type faultyDisk struct {
 	vfs.FS
 	fault
+	noteDir string
 
 	mu sync.Mutex
 	// strikeAt is the first step to fail, or 0 once the fault is over.
@@ -38,7 +40,7 @@ type fault struct {
 	once bool
 	// spoils leaves a file's unsynced bytes unreadable if its sync fails, as ext4 does until it is mounted again.
 	spoils bool
-	// dies keeps the process from cutting those off.
+	// dies keeps a process that has a note from cutting those off.
 	dies bool
 }
 
@@ -99,7 +101,7 @@ type faultyFile struct {
 }
 
 func (f *faultyFile) Fd() uintptr {
-	if f.writes && !f.disk.dies {
+	if notes, _ := os.ReadDir(f.disk.noteDir); f.writes && (!f.disk.dies || len(notes) == 0) {
 		return f.File.Fd()
 	}
 	return vfs.InvalidFd
@@ -189,6 +191,7 @@ func liveThrough(t *testing.T, f fault, strikeAt int, configure []func(*machine)
 	for _, f := range append(configure, withPacks) {
 		f(m)
 	}
+	d.noteDir = m.noteDir
 	m.wrap, m.tuning.packAfter, m.rng = d.wrap, 1, rand.New(rand.NewPCG(uint64(strikeAt), 0))
 	m.start()
 	m.await(func(done func()) { m.store.SaveCluster(9, done) })
@@ -244,6 +247,7 @@ func TestAFailedSyncOfTheRaftLogCostsNoSyncedItem(t *testing.T) {
 			m := newMachine(t, onRealDisk, func(m *machine) {
 				if m.wrap = d.wrap; dies {
 					withNote(m)
+					d.noteDir = m.noteDir
 				}
 			})
 			m.saveRaft("synced")
