@@ -72,7 +72,9 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 			lacks(e.Name, e.Offset)
 			gone.Add(&api.BackupPart_Floor{Name: e.Name, Offset: e.Offset + 1})
 		default:
-			t.copied.add(e.Name)
+			if t.copied.add(e.Name); s.firstLoss > 0 {
+				t.copiedAfterLoss.add(e.Name)
+			}
 			events[i] = api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers}
 			part.Events = append(part.Events, &events[i])
 		}
@@ -83,12 +85,17 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 		if f.Offset > m.end {
 			continue
 		}
-		gone.Add(f)
-		if lacks(f.Name, f.Offset-1); offset < s.firstFloors.Of(name) {
-			continue
-		}
+		lacks(f.Name, f.Offset-1)
 		if m.retains(f.Name, f.Offset-1) {
 			s.noteRemoval()
+			// A history that was given up may have purged it, and spared the events before a loss, which marks the gap.
+			// If the removal is this history's, the next moment voids them.
+			if s.firstLoss > 0 && t.copied.mayHave(f.Name) && !t.copiedAfterLoss.mayHave(f.Name) {
+				continue
+			}
+		}
+		if gone.Add(f); offset < s.firstFloors.Of(name) {
+			continue
 		}
 		part.Overtaken = part.Overtaken || offset < namespaces.Of(name) && !t.trims(namespaces[namespaces.Index(name)].Prefix)
 		if t.copied.mayHave(f.Name) && !noted[f.Name] {

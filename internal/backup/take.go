@@ -45,7 +45,7 @@ func Take(ctx context.Context, c *client.Client, readAhead int, send func(*api.B
 	}
 	release := operator.New(c).HoldRetention(ctx)
 	defer release()
-	t := taking{client: c, cluster: cluster, send: send, readAhead: readAhead, copied: new(nameFilter)}
+	t := taking{client: c, cluster: cluster, send: send, readAhead: readAhead, copied: new(nameFilter), copiedAfterLoss: new(nameFilter)}
 	for id := range uint32(cluster.Shards) {
 		t.shards = append(t.shards, &takingShard{id: id, stretchRecords: firstStretch, voided: record.Floors{{}}})
 	}
@@ -90,8 +90,8 @@ type taking struct {
 	window, readAhead int
 	// passedHoles is set once pages have been read ahead of one with holes, as only those of the first moment are. See readahead.go.
 	isFirstMoment, passedHoles bool
-	// copied has the streams with events so far. See floors.go.
-	copied *nameFilter
+	// copied has the streams with events so far, and copiedAfterLoss those with any after their shard's first loss. See floors.go.
+	copied, copiedAfterLoss *nameFilter
 	// together says that the shards' moments are one, and namespaces has those of that time.
 	together     bool
 	namespaces   []*api.Namespace

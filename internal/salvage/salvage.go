@@ -279,6 +279,10 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 			}
 			page, size = new(api.BackupPart_Page), 0
 		}
+		if st.isStrayStub(e) && e.Offset >= startOf(e.Record.Name()) {
+			page.ThinnedBelow = uint64(e.Offset) + 1
+			continue
+		}
 		// Only a stub may tell of a later floor. That took the stream's earlier events too, and a hole would follow them.
 		if below := st.removedBelow(e); below > 0 && below > startOf(e.Record.Name()) {
 			page.Floors, size = append(page.Floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(below)}), size+len(e.Record)
@@ -302,6 +306,9 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 			if c.Spared[name]++; c.Spared[name] == 1 {
 				page.LeftOut = append(page.LeftOut, &api.BackupPart_Floor{Name: name, Offset: uint64(st.perhapsRemoved[name].At) + 1})
 			}
+		}
+		if e.Offset < st.info.Fork.At {
+			st.lastEvents[string(e.Record.Name())] = e.Offset
 		}
 		fields := e.Record.Fields()
 		headers, _ := fields.Get(record.TagHeaders)

@@ -35,6 +35,8 @@ type state struct {
 	lacksRecords bool
 	// purgedSince spans the evicted events that the archive has removed, and the disks had not.
 	purgedSince record.Range
+	// lastEvents has the offset of each stream's last event so far, of those that are copied from before the shard's fork.
+	lastEvents map[string]record.Offset
 }
 
 // A subject is a value, a fence or a group, by the kind of its records.
@@ -46,7 +48,8 @@ type subject struct {
 func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
 	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
 	machines, err := backup.DecodeMachines(id, saved.Sections)
-	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Trim{}, changed: map[subject]bool{}}, err
+	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Trim{}, changed: map[subject]bool{},
+		lastEvents: map[string]record.Offset{}}, err
 }
 
 func (st *state) replay(p piece) error {
@@ -99,6 +102,16 @@ func (st *state) unsureState(parts []*api.BackupPart) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// isStrayStub reports whether a record is a stub from before the shard's fork, with a loss between it and its stream's last event.
+// A history that was given up may have left it, and the cluster then serves the events before it. The loss marks the gap.
+func (st *state) isStrayStub(e record.Entry) bool {
+	if !e.Record.IsStub() || e.Offset >= st.info.Fork.At {
+		return false
+	}
+	last, found := st.lastEvents[string(e.Record.Name())]
+	return found && st.info.HasLoss(record.Range{From: last, To: e.Offset + 1})
 }
 
 // removedBelow returns the offset below which a record shows that its stream has no events left, or 0.

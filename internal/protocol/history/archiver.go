@@ -86,6 +86,7 @@ type shardArchiver struct {
 	// writesEnd is as this node, being the writer, first saw it in the Finish whose ID is writesEndOf.
 	writesEnd   shardmap.WritesEnd
 	writesEndOf uint64
+	lastReading lastReading
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.
@@ -163,6 +164,8 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 		s.readBack(staged.Volume)
 	case mayStage && a.damage != nil && !a.unmendable && s.hasTurn(now-a.damagedSince, 0):
 		s.mend()
+	case s.lastReadingIsDue():
+		s.readForTheLastTime()
 	case s.LacksCheckpoint():
 		a.failure = nil // Its snapshot would have no state, and would replace one that has.
 	case s.all.Disk.Checkpointed(s.ID) < s.Info().ReplayFrom():

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -53,7 +54,7 @@ func (h *History) finishReport() *shardmap.FinishReport {
 // keeps to the first end that it saw, since the registry's records may never all be committed at once.
 func (s *Shard) writesEnd() (_ shardmap.WritesEnd, known bool) {
 	a, p, id := &s.archiver, s.replica.Progress(), s.all.Map.Finish.ID
-	if !p.Serving || s.Info().Archive.Final.Ended {
+	if !p.Serving || s.Info().Archive.Final.Ended || s.awaitsLastReading() {
 		return shardmap.WritesEnd{}, false
 	}
 	if a.writesEndOf != id || a.writesEnd.Epoch != s.segment.Epoch {
@@ -61,6 +62,50 @@ func (s *Shard) writesEnd() (_ shardmap.WritesEnd, known bool) {
 		a.writesEnd = shardmap.WritesEnd{Shard: s.ID, Epoch: s.segment.Epoch, At: p.Next}
 	}
 	return a.writesEnd, p.Commit >= a.writesEnd.At
+}
+
+// A lastReading is how far the writer has found the archive's packs sound, since the writes stopped for a Finish.
+type lastReading struct {
+	finish uint64
+	to     record.Offset
+}
+
+// unread returns the archived records whose packs the writer must read before the archive is finished. The disks still have
+// those, so a pack that has been damaged since its upload can be mended now, and never once the cluster is gone.
+func (s *Shard) unread() record.Range {
+	unread := record.Range{From: s.Info().OnDisksFrom(), To: s.Info().Archived().To}
+	if read := s.archiver.lastReading; read.finish == s.all.Map.Finish.ID {
+		unread.From = max(unread.From, read.to)
+	}
+	return unread
+}
+
+func (s *Shard) awaitsLastReading() bool {
+	if s.all.Map.Finish.State != shardmap.Stopped || s.Info().Archive.Final.Ended || s.all.Archive == nil || !s.replica.Progress().Serving {
+		return false
+	}
+	unread := s.unread()
+	return unread.From < unread.To
+}
+
+func (s *Shard) lastReadingIsDue() bool {
+	damage := s.archiver.damage
+	return s.awaitsLastReading() && (damage == nil || damage.Object.Range.To <= s.Info().OnDisksFrom())
+}
+
+func (s *Shard) readForTheLastTime() {
+	span, read := s.unread(), lastReading{finish: s.all.Map.Finish.ID}
+	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
+		read.to, err = a.Confirm(of, span, nil)
+		return err
+	}, func(err error) error {
+		if read.to > span.From {
+			s.archiver.lastReading = read
+		} else if err == nil {
+			err = fmt.Errorf("no pack has offset %d", span.From)
+		}
+		return s.noteDamage(err)
+	})
 }
 
 // finalMarker is the map's, once the archive has got back what another history had purged.

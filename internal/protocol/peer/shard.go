@@ -106,6 +106,8 @@ type Sealed struct {
 	Granted bool `cbor:"241,keyasint,omitempty"`
 	// Copied is from a follower, and means that a recovery, and not the writer, may have given it its last record. It needs api.ClusterVersion4.
 	Copied bool `cbor:"271,keyasint,omitempty"`
+	// NextFrom is the first offset of the next epoch that the sender's disk has, or 0.
+	NextFrom record.Offset `cbor:"288,keyasint,omitempty"`
 }
 
 // A Grant lets an epoch's followers take over, in the place of any with a lower number.

@@ -41,6 +41,8 @@ const (
 	// EveryDisk means that every remaining replica has replied. A restarted one may have
 	// an old disk, but at most one disk is bad, so each committed record is on a good one.
 	EveryDisk
+	// TheNextEpoch means that too many disks are bad, but one has the first record of a planned or an agreed epoch, just after this end.
+	TheNextEpoch
 )
 
 // Sufficient reports whether the epoch can be closed without losing a committed record.
@@ -53,6 +55,7 @@ func (e Evidence) String() string {
 		AllButOne:       "all replicas but one",
 		TheWriter:       "the writer",
 		EveryDisk:       "every remaining disk",
+		TheNextEpoch:    "the next epoch's first record",
 	}[e]
 }
 
@@ -152,7 +155,34 @@ func (s *Shard) chooseEnd() (record.Range, Evidence) {
 	if tail, enough := s.endWithoutWriter(); enough {
 		return tail, AllButOne
 	}
-	return ChooseEnd(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
+	tail, evidence := ChooseEnd(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
+	if evidence == TooManyBadDisks && s.isFollowedAt(tail) {
+		evidence = TheNextEpoch
+	}
+	return tail, evidence
+}
+
+// isFollowedAt reports whether the next epoch began where a tail ends, without the map. To give this epoch's end up would skip that one's records.
+// It must have the same nodes, so that its own recovery meets the same bad disks, and reports what they may have lost.
+func (s *Shard) isFollowedAt(tail record.Range) bool {
+	info, replies := s.Info(), s.recovery.answers
+	var next shardmap.Segment
+	switch agreed := Agreed(replies, tail); {
+	case info.IsAbandoned():
+		return false
+	case agreed != nil && len(s.segment.Replicas) == shardmap.Copies:
+		next = s.log.Map.HandoverOf(*agreed).Next
+	case info.Planned != nil:
+		next = info.PlannedFrom(tail.To)
+	default:
+		return false
+	}
+	isLeftOut := func(r shardmap.Replica) bool {
+		_, named := next.On(r.Node)
+		return !named
+	}
+	return next.PreviousEnd() == tail.To && !slices.ContainsFunc(s.segment.Replicas, isLeftOut) &&
+		slices.ContainsFunc(replies, func(r Reply) bool { return r.NextFrom != 0 && r.NextFrom == next.Start })
 }
 
 // endWithoutWriter weighs only the followers' replies, if the writer has a fault. The records that

@@ -69,6 +69,9 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		sealed.LostRecords = s.log.Disk.LostRecords()
 		sealed.Accepted = s.log.store.Accepted(s.ID, at.Epoch)
 		sealed.Copied = s.log.store.HasCopied(s.ID, at.Epoch)
+		if next := s.log.Disk.Held(s.ID, at.Epoch+1); len(next) > 0 {
+			sealed.NextFrom = next[0].From
+		}
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
 		if !sealed.Sure && at.Epoch == s.Info().RebuiltIn {
 			sealed.Checkpointed = s.foundApplied

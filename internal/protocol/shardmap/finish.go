@@ -11,7 +11,7 @@ import (
 //
 //  1. An operator stops the writes.
 //  2. Every member has that on its disk, so no recovery can forget it.
-//  3. The writer of the shard's open epoch says where its writes end.
+//  3. The writer of the shard's open epoch finds the packs sound that the disks could still mend, and says where its writes end.
 //  4. The archive reaches that end. Snapshots then carry the marker.
 //
 // Writes resume only once the bucket has an object that voids those markers. To delete them would not do,

@@ -340,3 +340,27 @@ func TestNoFinalMarkerOutlivesAWriteThroughFaults(t *testing.T) {
 		s.expectOpenEnded(config.Shards)
 	}
 }
+
+func TestAFinishMendsThePacksThatWereDamagedSinceTheirUpload(t *testing.T) {
+	for name, damage := range map[string]func(objects map[string][]byte, name string){
+		"a byte has changed": func(objects map[string][]byte, name string) {
+			objects[name] = slices.Clone(objects[name])
+			objects[name][len(objects[name])/3] ^= 1
+		},
+		"it is missing": func(objects map[string][]byte, name string) { delete(objects, name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, neverArchiving())
+			var events []string
+			for range 3 {
+				events = append(events, s.saveMany(5)...)
+				s.finishArchive()
+				s.startResuming()
+				s.untilResumed()
+			}
+			damage(s.Bucket.Objects, s.Bucket.Names(".pack")[1])
+			s.finishArchive()
+			s.expectList(s.expectOpenEnded(0), events...)
+		})
+	}
+}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/salvage"
+	"github.com/harborline/tideline/internal/server/archive"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -264,4 +266,45 @@ func TestEvictionGoesOnBesideANodeThatDiesBeforeTheCheck(t *testing.T) {
 		s.After(time.Minute+5*time.Second, func() { s.Bucket.Down = false })
 		return replaced
 	})
+}
+
+// The survivor has only the first of the events that a lost trim has purged from the archive. The others are stubs for good.
+func TestARestoreHasTheEventsThatOutlivedAPartOfALostPurge(t *testing.T) {
+	config := archiving(0)
+	config.Retention, config.Nodes = 24*time.Hour, 4
+	s := begin(t, config)
+	survivor := s.Replicas(0)[2]
+	events := s.archiveMany(2)
+	s.Run(5 * time.Second)
+	s.leaveBehind(survivor)
+	s.archiveMany(2)
+	s.save("kept")
+	s.untilAllArchived()
+	s.Run(3 * time.Second)
+	s.WaivePromises()
+	survivor.Kill()
+	s.Run(3 * time.Second)
+	trimOrders(s, uint64(s.logEnd()-1))
+	s.Run(40 * time.Second)
+	lost := s.Others(survivor)
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.Heal()
+	survivor.ResumeDisk()
+	survivor.Start()
+	s.Run(3 * time.Second)
+	s.recover(lost...)
+	replaceDisks(lost...)
+	s.acceptUntilServed()
+	s.confirmRecovery()
+	s.finishArchive()
+	s.expectList(payloads(s.Dial(s.Writer(0)).Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders)}}).Wait().Entries), events...)
+	restored, _ := s.salvageEra(s.Map().Eras.Present())
+	s.expectList(restored, append(events, "kept")...)
+	remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, 1, s.Map().Eras.Present())
+	s.expect(err == nil, "listing the archive: %v", err)
+	for part := range remains.Parts() {
+		s.expect(len(part.GetPage().GetFloors()) == 0, "a restore would leave out the events below %v", part.GetPage().GetFloors())
+	}
 }

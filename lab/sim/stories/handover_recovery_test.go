@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -78,4 +79,32 @@ func (s *story) loseVotersInside(begin func(*story)) {
 			n.Start()
 		}
 	}
+}
+
+func TestTwoDamagedDisksCostNoEpochThatTheMapHasYetToRecord(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.save("damaged")
+	s.Run(time.Second)
+	s.save("before")
+	writer, a, b := s.cast()
+	epoch, lost := s.Epoch(0), s.dropCloses()
+	s.propose(shardmap.Command{Plans: []shardmap.Plan{{Epoch: epoch, Replicas: s.Map().Shards[0].Open().Replicas, Reason: shardmap.FloorRaised}}})
+	s.until(func() bool { return writer.Map().IsAhead(0) })
+	s.save("after")
+	s.Run(50 * time.Millisecond)
+	s.expect(s.Epoch(0) == epoch, "the store has the next epoch")
+
+	s.WaiveLost()
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	for _, n := range []*sim.Node{a, b} {
+		n.Disk.DamageRun(0, s.Log(0)[0].Epoch, 0)
+		n.Disk.Scrub()
+	}
+	lost.Discard()
+	s.startAll()
+	s.acceptUntilServed()
+	entries, _ := s.readPastLosses(orders, false)
+	s.expectList(payloads(entries), "damaged", "before", "after")
 }

@@ -21,12 +21,16 @@ func (s *story) forgetEpochsEarly() {
 	s.RunUntil(2*timing.CheckpointAfter, func() bool {
 		return !slices.ContainsFunc(s.Replicas(0), func(n *sim.Node) bool { return n.Running() && n.Disk.IntactCheckpoint(0) < end })
 	})
-	writer, leader := s.Map().Shards[0].Open().Writer(), s.Leader()
-	sender := peer.Sender{Cluster: s.Map().Cluster, History: s.Map().History(), Node: writer.Node, Boot: writer.Boot, Addr: s.Writer(0).Addr}
-	forget := peer.Proposal{Command: shardmap.Command{Progress: []shardmap.Progress{{Saved: end, Indexed: end}}}}
-	s.Deliver(sim.Message{From: s.Writer(0), To: leader, Lane: peer.Control,
-		Envelope: &peer.Envelope{From: sender, MetaMessages: peer.MetaMessages{Proposals: []peer.Proposal{forget}}}})
+	s.propose(shardmap.Command{Progress: []shardmap.Progress{{Saved: end, Indexed: end}}})
 	s.untilEpochsForgotten()
+}
+
+// propose sends the epoch store a command, as if from the writer of shard 0.
+func (s *story) propose(c shardmap.Command) {
+	writer := s.Map().Shards[0].Open().Writer()
+	sender := peer.Sender{Cluster: s.Map().Cluster, History: s.Map().History(), Node: writer.Node, Boot: writer.Boot, Addr: s.Writer(0).Addr}
+	e := &peer.Envelope{From: sender, MetaMessages: peer.MetaMessages{Proposals: []peer.Proposal{{Command: c}}}}
+	s.Deliver(sim.Message{From: s.Writer(0), To: s.Leader(), Lane: peer.Control, Envelope: e})
 }
 
 // leaveBehind has a home follow the map, but take no more records or checkpoints, as behind a congested link.
