@@ -273,3 +273,15 @@ This line is new, and changes no earlier one. See [the bug](bugs/timers-payload-
 ## Deletions without a quorum
 
 No numbered line changed. The guarantees said that a shard serves while two of its replicas can talk, and now add that a deletion or a trim may wait for a quorum in a namespace that trims at its quota. That is the price of [putting the two in order](removals-and-a-quotas-trim.md): saved data comes before promptness.
+
+## 164 and 165: timers beside absent members
+
+- **Old 164:** It never fires before most members' clocks have passed its time.
+- **New 164:** The same, and: If its writer has heard no more than half of the members since it started, most of those count, and at least two.
+- **Why:** 164 and 165 contradicted each other while [half of the members were absent](bugs/timers-stop-without-half-the-members.md), and it was asked that a timer fire whenever its shard would take the append. With right clocks no timer is early, nor with one wrong clock. 165 now also says that one timer holds up no other stream's.
+
+## 212: a refused name beside others
+
+- **Old:** A name outside the prefixes or the token's read right ends gRPC's stream with `PERMISSION_DENIED`. Envoy gets no endpoints for it, and its others go on.
+- **New:** The stream ends if it is for such names alone. Envoy, and a caller with one stream for all its targets, get no endpoints for it, and their others go on.
+- **Why:** ending that stream [froze a process's other services](bugs/xds-in-node.md). Nobody gets a list that it didn't before.

@@ -123,18 +123,6 @@ func (s *Shard) readHere(q record.Query, done func(record.Page)) {
 	}
 }
 
-// FetchCheckpoint gets a peer's checkpoint that is past an offset. It asks the first skip peers last.
-// It fails with ErrNowhere or ErrUnavailable.
-func (s *Shard) FetchCheckpoint(past record.Offset, skip int, done func([]byte, error)) {
-	sources := s.sources(0, s.segment.Epoch)
-	first := skip % max(len(sources), 1)
-	s.all.askNext(&peerFetch{
-		request: peer.Fetch{Checkpoint: true, Query: record.Query{Shard: s.ID, Range: record.Range{From: past}}},
-		sources: slices.Concat(sources[first:], sources[:first]),
-		done:    func(answer peer.Fetched, err error) { done(answer.Checkpoint, err) },
-	})
-}
-
 // sources lists the other members, those likeliest to hold an epoch first.
 func (s *Shard) sources(first shardmap.NodeID, epoch record.Epoch) (nodes []shardmap.NodeID) {
 	add := func(node shardmap.NodeID) {
@@ -291,9 +279,9 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 	q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.all.PageRecords), min(max(q.MaxBytes, 1), PageBytes)
 	s.searchHere(q, m.Beyond, func(page record.Page, passed int) {
 		page = s.endAbovePacks(m, page)
-		fetched := peer.Fetched{Page: page, Passed: passed, Held: s.all.Disk.Held(s.ID, q.Epoch)}
-		if n := len(page.Entries); n > 0 && q.WholeWrites {
-			fetched.Age = s.all.Disk.Age(s.ID, q.Epoch, page.Entries[n-1].Offset)
+		page, age := s.endAtOneAge(q, page)
+		fetched := peer.Fetched{Page: page, Passed: passed, Held: s.all.Disk.Held(s.ID, q.Epoch), Age: age}
+		if len(page.Entries) > 0 && q.WholeWrites {
 			p, packed := s.all.Disk.PackWith(s.ID, q.Epoch, page.Next)
 			fetched.InPack = packed && p.Stretches[0].Range.From < page.Next
 		}
