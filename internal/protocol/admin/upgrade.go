@@ -15,7 +15,6 @@ import (
 // SweepUpgrade finishes an upgrade that no operator has, once every member has had the newer release for some time. Some
 // fixes need the newer formats, so a cluster must not stay without them by oversight.
 func (a *Admin) SweepUpgrade(now time.Duration) {
-	const upgradeRetry = time.Second
 	version := a.host.Map.ClusterVersion()
 	if version >= a.newestVersion {
 		return
@@ -37,7 +36,7 @@ func (a *Admin) SweepUpgrade(now time.Duration) {
 	}
 	a.upgradableSince = cmp.Or(a.upgradableSince, now)
 	if now-a.upgradableSince >= timing.UpgradeFinishesAfter {
-		a.upgradableSince = now - timing.UpgradeFinishesAfter + upgradeRetry
+		a.upgradableSince = now - timing.UpgradeFinishesAfter + timing.UpgradeRetry
 		a.host.Log.Info("finishing the upgrade, since every member has had the new release for some time", "cluster_version", upgrade.To)
 		a.store.Propose(shardmap.Command{Upgrade: &upgrade})
 	}
