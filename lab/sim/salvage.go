@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -38,6 +39,20 @@ func (c *Cluster) CheckSalvage() {
 		}
 		harmed = append(harmed, b.Harm(random))
 	}
+}
+
+// CheckFinishedArchive is CheckSalvage for a cluster that has lost nothing, and whose archive is finished. No restore may then tell of a loss.
+func (c *Cluster) CheckFinishedArchive() {
+	remains, err := salvage.FromArchive(archive.New(c.Bucket, nil, nil), c.newest.Cluster, len(c.newest.Shards), c.newest.Eras.Present())
+	if err != nil {
+		c.Failf("A6: a finished archive can't be listed: %v", err)
+	}
+	for part, err := range remains.Parts() {
+		if page := part.GetPage(); err != nil || page.GetLostUntil() != 0 || page.GetLossUnaccepted() {
+			c.Failf("A6: a restore of a finished archive has the loss %v: %v", page, errors.Join(err, errors.Join(remains.Lacks...)))
+		}
+	}
+	c.CheckSalvage()
 }
 
 // Harm changes or loses an object for good, and returns its name, or "" if there is none.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -66,4 +68,32 @@ func (s *story) requireArchiving() {
 		})
 	}
 	s.CheckSalvage()
+}
+
+// idleAndFinish restarts the nodes, together and in turn, while no shard gets a record. Once the map could have forgotten
+// those epochs, it finishes the archive. A restore must then lack nothing, and invent no loss.
+func (s *story) idleAndFinish() {
+	s.Tracef("the cluster idles until its archive is finished")
+	for range 1 + s.Rand.IntN(8) {
+		if s.Chance(0.25) {
+			for _, n := range s.Others(s.retired...) {
+				n.Crash()
+			}
+		} else {
+			s.anyNode().Stop()
+		}
+		s.Run(200 * time.Millisecond) // calmDown starts them again.
+		s.AwaitRepair()
+	}
+	s.Run(pick(s.Rand, 0, timing.CheckpointAfter))
+	s.Await("the finish", func() error {
+		if m := s.Map(); m.Unmarked() > 0 {
+			if m.Finish.State == shardmap.Writing && s.Leader() != nil {
+				s.Dial(s.Leader()).Send(&api.Request{Admin: &api.Admin{FinishArchive: new(m.Finish.ID)}})
+			}
+			return fmt.Errorf("%d shards have no final marker", m.Unmarked())
+		}
+		return nil
+	})
+	s.CheckFinishedArchive()
 }

@@ -105,6 +105,8 @@ func (s *story) requireProgress() {
 		s.endure()
 	case s.Chance(0.1):
 		s.catastrophe()
+	case s.Bucket != nil && s.config.Seed%4 == 0:
+		s.idleAndFinish()
 	}
 }
 

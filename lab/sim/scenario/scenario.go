@@ -142,6 +142,9 @@ func (s *story) tell() {
 	planned := s.Rand.IntN(8) == 0
 	s.longestFault = pick(s.Rand, 500*time.Millisecond, 2*time.Second, 8*time.Second, 8*time.Second)
 	s.found(planned)
+	if s.upgrades() {
+		s.upgrade(planned)
+	}
 	for range 2 + s.Rand.IntN(3) {
 		s.users = append(s.users, s.newUser())
 	}
