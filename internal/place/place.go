@@ -11,6 +11,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/harborline/tideline/api"
 )
 
 // A Place is what a cursor means. It is encoded in URL-safe base64 as
@@ -19,11 +21,12 @@ import (
 //	cluster    8 bytes
 //	source     4 bytes, from version 2
 //	missed     1 byte, from version 3
-//	histories  in version 4: a uvarint, and that many ids of 8 bytes, in rising order. NotBefore and 0
+//	histories  from version 4: a uvarint, and that many ids of 8 bytes, in rising order. NotBefore and 0
 //	           may follow as two more, which no shard refers to, so that older releases pass over them
 //	first      uvarint
 //	next + 1   a uvarint for each shard from first on; 0 is NotBegun. If there
-//	           are several histories, each is followed by the index of its own, as a uvarint
+//	           are several histories, each is followed by the index of its own, as a uvarint.
+//	           In version 5 it is a varint, of the difference from the shard before
 //	CRC-32     4 bytes, of all the above
 //
 // Steps may follow it: see Trail.
@@ -65,6 +68,8 @@ const (
 	versionWithSource    = 2
 	versionWithMissed    = 3
 	versionWithHistories = 4
+	// versionWithDifferences is for one that would be too long to save, as that of thousands of shards after a leap.
+	versionWithDifferences = 5
 )
 
 // A Source identifies the kind of read or watch that a cursor came from. For a
@@ -116,6 +121,16 @@ func (p Place) String() string {
 	case p.Source != AnySource:
 		version = versionWithSource
 	}
+	cursor := p.encode(version, histories)
+	if len(cursor) > api.MaxInstanceBytes {
+		if shorter := p.encode(versionWithDifferences, histories); len(shorter) < len(cursor) {
+			return shorter
+		}
+	}
+	return cursor
+}
+
+func (p Place) encode(version byte, histories []uint64) string {
 	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), version), p.Cluster)
 	if version >= versionWithSource {
 		b = binary.BigEndian.AppendUint32(b, uint32(p.Source))
@@ -130,8 +145,13 @@ func (p Place) String() string {
 		}
 	}
 	b = binary.AppendUvarint(b, uint64(p.First))
+	before := uint64(NotBegun)
 	for i, next := range p.Next {
-		b = binary.AppendUvarint(b, next+1) // NotBegun wraps round to 0.
+		if version == versionWithDifferences {
+			b, before = binary.AppendVarint(b, int64(next-before)), next
+		} else {
+			b = binary.AppendUvarint(b, next+1) // NotBegun wraps round to 0.
+		}
 		if len(histories) > 1 {
 			b = binary.AppendUvarint(b, uint64(slices.Index(histories, p.History(i))))
 		}
@@ -183,7 +203,7 @@ func parseWhole(cursor string) (Place, error) {
 	p, rest := Place{Cluster: binary.BigEndian.Uint64(body[1:])}, body[head:]
 	version := body[0]
 	switch {
-	case version < versionWithoutSource || version > versionWithHistories:
+	case version < versionWithoutSource || version > versionWithDifferences:
 		return Place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBad, version)
 	case version >= versionWithSource && len(rest) <= sourceBytes:
 		return Place{}, errGarbled
@@ -215,6 +235,7 @@ func parseWhole(cursor string) (Place, error) {
 		return Place{}, errGarbled
 	}
 	p.First, p.Next = uint32(numbers[0]), make([]uint64, (len(numbers)-1)/perShard)
+	before := uint64(NotBegun)
 	for i := range p.Next {
 		var index uint64
 		if perShard > 1 {
@@ -223,7 +244,13 @@ func parseWhole(cursor string) (Place, error) {
 		if index >= uint64(len(histories)) {
 			return Place{}, errGarbled
 		}
-		p.Set(i, histories[index], numbers[1+i*perShard]-1)
+		number := numbers[1+i*perShard]
+		next := number - 1
+		if version == versionWithDifferences {
+			next = before + (number>>1 ^ -(number & 1)) // A varint has its sign in the lowest bit.
+		}
+		p.Set(i, histories[index], next)
+		before = next
 	}
 	return p, nil
 }

@@ -1,24 +1,33 @@
 package place
 
 import (
-	"slices"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 func TestACursorOfThousandsOfShardsCanBeSavedAfterALeap(t *testing.T) {
-	if knownbug.Expect(t, "cursor-of-many-shards-outgrows-its-limit", `after a leap, the cursor has \d+ bytes`) {
-		return
-	}
+	const spread = 20 << 22 // The shards land within 20 s.
 	landing := shardmap.FloorAbove(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Unix(), 0)
-	for when, next := range map[string]uint64{"before": 100_000_000, "after": uint64(landing)} {
-		cursor := Place{Cluster: 1, Next: slices.Repeat([]uint64{next}, 8192)}.String()
-		if len(cursor) > api.MaxInstanceBytes {
-			t.Errorf("%s a leap, the cursor has %d bytes", when, len(cursor))
+	random := rand.New(rand.NewPCG(1, 1))
+	for when, least := range map[string]uint64{"before": 100_000_000, "after": uint64(landing)} {
+		for _, histories := range []uint64{1, 2} {
+			p := Place{Cluster: 1, Next: make([]uint64, 8192)}
+			for i := range p.Next {
+				p.Set(i, uint64(i)%histories, least+random.Uint64N(spread))
+			}
+			p.Next[7] = NotBegun
+			cursor := p.String()
+			if len(cursor) > api.MaxInstanceBytes {
+				t.Errorf("%s a leap, the cursor has %d bytes", when, len(cursor))
+			}
+			if parsed, err := Parse(cursor); err != nil || !reflect.DeepEqual(parsed, p) {
+				t.Errorf("%s a leap, the cursor means another place: %v", when, err)
+			}
 		}
 	}
 }

@@ -44,4 +44,4 @@ The manual is mended where it stopped or misled the test:
 - Status showed one history id after `recover`, and another once the empty nodes had joined. The log has only the first, and the manual doesn't explain it.
 - While 0.4.0 nodes remained, `timer set` said "no such operation", and didn't name `upgrade finish`.
 
-The second id is by design: a lone survivor begins another history when a node joins it, and the manual now says so. The messages are mended. The failure of `--since` is [an open bug](../bugs/restart-makes-a-loss-seem-later.md).
+The second id is by design: a lone survivor begins another history when a node joins it, and the manual now says so. The messages are mended. The failure of `--since` was [fixed later](../bugs/restart-makes-a-loss-seem-later.md).

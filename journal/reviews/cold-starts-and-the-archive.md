@@ -7,8 +7,8 @@ An independent test ran the changes to storage and histories since 0.4.0, for ha
 | [One clock that was behind misled the nodes that started beside it](../bugs/one-clock-that-is-behind-misleads-a-start.md) | Fixed. |
 | [A quota miscounted around a leap](../bugs/quota-miscounts-around-a-leap.md) | Fixed. |
 | [A backup took no turns before a leap](../bugs/backup-takes-no-turns-before-a-leap.md) | Fixed. |
-| [A cursor of over 7,000 shards can't be saved after a leap](../bugs/cursor-of-many-shards-outgrows-its-limit.md) | Open. |
-| Disks that were put back and started 0.9 s after an earlier start gave its fencing tokens again, since a leap goes by whole seconds. | The docs now say so. No test holds it. |
+| [A cursor of over 7,000 shards can't be saved after a leap](../bugs/cursor-of-many-shards-outgrows-its-limit.md) | Fixed later. |
+| Disks that were put back and started 0.9 s after an earlier start gave its fencing tokens again, since a leap goes by whole seconds. | [Fixed later](../bugs/two-starts-in-one-second-leap-together.md). |
 | Backups and the archive lacked the lead, so a second restore gave lower tokens. | Their author had held that part back. With it, those tokens rose. |
 
 Two of these took a difference of offsets for a number of records. A search of the code for other such arithmetic showed no more that matters.

@@ -75,7 +75,7 @@ func (s *Store) proposeLeap() {
 	if w == nil || s.awaitsPromotion() || !s.host.Map.MayLeapAt(s.host.UnixSeconds()) {
 		return
 	}
-	leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.FloorAbove(s.host.UnixSeconds(), 0), LeapSince: w.Term})
+	leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.LeapFloor(s.host.TimeOfDay()), LeapSince: w.Term})
 	err := s.raft.Propose(codec.Append(nil, leap))
 	if err == nil {
 		s.leaptIn = s.raft.BasicStatus().GetTerm()

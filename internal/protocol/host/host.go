@@ -26,6 +26,8 @@ type Host struct {
 	Vouched bool
 	// TimeOfDay goes by most members' clocks.
 	TimeOfDay func() time.Time
+	// LatestUnixMs goes by the member's clock that is furthest ahead.
+	LatestUnixMs func() int64
 
 	// Bulk is what every flow of old records or large state waits for.
 	Bulk flow.Budget

@@ -105,6 +105,7 @@ func New(given Config, w World) *Node {
 	n.clock = wallclock.New(n.host, w.TimeOfDay)
 	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
 	n.host.TimeOfDay = n.clock.Now
+	n.host.LatestUnixMs = n.clock.Latest
 	n.host.Latency = latency.New(latency.World{Now: w.Now, TimeOfDay: n.clock.Now, Arrived: w.Arrived, TenantName: n.tenantName, Log: w.LogSlow})
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}

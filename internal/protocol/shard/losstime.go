@@ -30,7 +30,7 @@ func (s *shard) noteLosses(now time.Duration) {
 }
 
 // lostBeforeMs returns api.Response.LostBeforeMs for the loss that ends at an offset. The marks
-// that retention goes by are coarse, but a node that has restarted has nothing else.
+// that retention goes by are coarse, but a node that has restarted has nothing else, unless a fork has dated the loss.
 func (s *shard) lostBeforeMs(end record.Offset) int64 {
 	m, marks, now := s.set.host.Map, s.Info().Marks, s.set.host.Now()
 	s.noteLosses(now)
@@ -39,5 +39,9 @@ func (s *shard) lostBeforeMs(end record.Offset) int64 {
 	if i := slices.IndexFunc(marks, func(mark shardmap.Mark) bool { return mark.Offset >= end }); i >= 0 {
 		latest = min(latest, now-(m.Age-m.AgeStep()-marks[i].Age))
 	}
-	return s.set.clock.Latest() + (latest + timing.ClockLead).Milliseconds()
+	unixMs := s.set.clock.Latest() + latest.Milliseconds()
+	if fork := s.Info().Fork; fork.UnixMs != 0 && end <= fork.At {
+		unixMs = min(unixMs, fork.UnixMs)
+	}
+	return unixMs + timing.ClockLead.Milliseconds()
 }

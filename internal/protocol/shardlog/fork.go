@@ -3,6 +3,7 @@ package shardlog
 import (
 	"errors"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -31,6 +32,9 @@ func (s *Shard) skipLoss() {
 		s.app.Abandon()
 		if !s.tentative() {
 			s.state.skippedFrom = s.state.applied
+		}
+		if s.log.Map.ClusterVersion() >= api.ClusterVersion5 {
+			s.state.skippedAtMs = s.log.LatestUnixMs()
 		}
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
 		s.dedup.ForgetProducers(s.History.PastSkipped(s.state.applied, record.Range{}, true)) // A leap after the loss hides no write.
@@ -81,7 +85,7 @@ func (s *Shard) tentative() bool { return s.state.skippedTo != 0 }
 
 // proposeFork queues the state's fork for the next flush. Each sweep repeats it until the map has it.
 func (s *Shard) proposeFork() {
-	f := shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo, Span: s.state.skippedTo - s.state.skippedFrom}
+	f := shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo, Span: s.state.skippedTo - s.state.skippedFrom, UnixMs: s.state.skippedAtMs}
 	s.log.forks = append(s.log.forks, f)
 }
 

@@ -14,7 +14,7 @@ func (s *Shard) leapTo() record.Offset {
 	if !mayEndTooEarly(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has) {
 		return 0
 	}
-	return shardmap.FloorAbove(s.log.UnixSeconds(), 0)
+	return shardmap.LeapFloor(s.log.TimeOfDay())
 }
 
 // hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.

@@ -35,8 +35,9 @@ type state struct {
 	// forkedIn is the epoch in which it did. skippedTo is where that took it, until the map has the fork.
 	forkedIn  record.Epoch
 	skippedTo record.Offset
-	// skippedFrom is the first offset that such a state has skipped.
+	// skippedFrom is the first offset that such a state has skipped, and skippedAtMs is as in shardmap.Fork.
 	skippedFrom record.Offset
+	skippedAtMs int64
 	// savedFork is the forkedIn of the last checkpoint that was loaded from this node's disk, or saved there.
 	savedFork record.Epoch
 

@@ -3,6 +3,7 @@ package shardmap
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -61,6 +62,11 @@ func floorAt(unixSeconds int64) uint64 {
 // FloorAbove returns the floor for an operator's time of day and number.
 func FloorAbove(unixSeconds int64, above uint64) record.Offset {
 	return record.Offset(max(floorAt(unixSeconds), above+1))
+}
+
+// LeapFloor returns the floor for a node's time of day. It counts parts of a second too, or two starts from the same disks could land together.
+func LeapFloor(now time.Time) record.Offset {
+	return FloorAbove(now.Unix(), 0) + record.Offset(now.Nanosecond())*floorPerSecond/1e9
 }
 
 // raiseFloor has every shard go on at a floor, or above it, from its next epoch.

@@ -16,6 +16,8 @@ type Fork struct {
 	At    record.Offset  `cbor:"3,keyasint"`
 	// Span is how far before At the first record is that it skipped, or 0 before api.ClusterVersionCertain.
 	Span record.Offset `cbor:"4,keyasint,omitempty"`
+	// UnixMs is the latest of the members' clocks at that time, or 0 before api.ClusterVersion5. It dates the losses below At.
+	UnixMs int64 `cbor:"5,keyasint,omitempty"`
 }
 
 func (f Fork) passed() record.Range { return record.Range{From: f.At - f.Span, To: f.At} }

@@ -186,6 +186,21 @@ func TestANodeWithANewDiskDoesNotAcceptItsOwnUpload(t *testing.T) {
 	s.end(events...)
 }
 
+// They accept each other's uploads, as two members on one machine would.
+func TestNothingIsEvictedToABucketThatOnlyTwoMembersSee(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	s.WaivePromises() // The cluster's bucket lacks what counts as archived.
+	own := s.NewBucket()
+	for _, n := range s.Replicas(0)[:2] {
+		n.Bucket = own
+	}
+	s.restartEach()
+	s.saveMany(30)
+	s.Run(2 * time.Minute)
+	s.expect(s.archived() > 0 && s.evicted() == 0, "%d records count as archived, and the disks have given up %d", s.archived(), s.evicted())
+	s.untilSaid("has never seen this node's archive")
+}
+
 func TestANodeThatSeesAnotherBucketNeitherStopsNorEmptiesTheArchive(t *testing.T) {
 	for odd := range 3 {
 		s := newStory(t, archiving(0))

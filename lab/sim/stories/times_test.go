@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -127,9 +126,6 @@ func TestALossSaysHowLateItsEventsCanHaveBeen(t *testing.T) {
 
 // A reader that starts at a time passes a loss only if the node says that the loss is older.
 func TestARestartMakesNoLossSeemLater(t *testing.T) {
-	if knownbug.Expect(t, "restart-makes-a-loss-seem-later", `after a restart, a start at .* meets the loss`) {
-		return
-	}
 	s := begin(t, sim.Config{Retention: 24 * time.Hour})
 	s.save("everywhere")
 	s.Run(time.Second)
