@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -47,12 +48,18 @@ func (op *Operator) BeginRestore(ctx context.Context, id, above uint64, unconfir
 // RestoreLoss has readers of a shard meet an accepted loss where its log now ends. It returns the offset after that.
 func (op *Operator) RestoreLoss(ctx context.Context, id uint64, shard uint32) (next uint64, _ error) {
 	const lostOffsets = 1 << 20 // More than registrations can take meanwhile, and a quarter of a second of the clock.
-	end := op.calls.LookUp(ctx, shard, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_FENCES}})
-	if end.Err != nil {
-		return 0, end.Err
+	var refusal error
+	for {
+		end := op.calls.LookUp(ctx, shard, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_FENCES}})
+		if end.Err != nil || end.Response.Next < next { // Otherwise a leap has overtaken the last try.
+			return 0, cmp.Or(end.Err, refusal)
+		}
+		next = end.Response.Next + lostOffsets
+		r := op.askOfRestore(ctx, &api.Admin{Restore: id, Losses: []*api.Loss{{Shard: shard, To: next}}})
+		if refusal = r.Err; !errors.Is(refusal, client.ErrConflict) {
+			return max(next, r.Response.GetNext()), refusal
+		}
 	}
-	next = end.Response.Next + lostOffsets
-	return next, op.tellOfRestore(ctx, &api.Admin{Restore: id, Losses: []*api.Loss{{Shard: shard, To: next}}})
 }
 
 // ListRemoved returns a page of what is left of a shard's removed events, and of its deletions, between two offsets. It is for a backup.
@@ -102,17 +109,21 @@ func (op *Operator) EndRestore(ctx context.Context, id uint64, inDoubt bool) err
 }
 
 func (op *Operator) tellOfRestore(ctx context.Context, request *api.Admin) error {
+	return op.askOfRestore(ctx, request).Err
+}
+
+func (op *Operator) askOfRestore(ctx context.Context, request *api.Admin) clientcore.Result {
 	deadline, err := op.calls.Begin(ctx)
 	if err != nil {
-		return err
+		return clientcore.Result{Err: err}
 	}
 	ctx, cancel := op.calls.Until(ctx, deadline)
 	defer cancel()
 	status, err := op.client.Status(ctx)
 	if err != nil {
-		return err
+		return clientcore.Result{Err: err}
 	}
-	return op.askUntilDone(ctx, deadline, status, request).Err
+	return op.askUntilDone(ctx, deadline, status, request)
 }
 
 // askUntilDone asks the nodes that have answered in turn, until one succeeds or refuses for good.

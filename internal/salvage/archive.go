@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -26,6 +27,9 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 	for id, folder := range l.folders {
 		left := folder.Remains(r.known.Eras)
 		left.Snapshot = cmp.Or(left.Snapshot, firstSnapshot())
+		if version := left.Snapshot.ClusterVersion; version > api.NewestClusterVersion {
+			return nil, fmt.Errorf("the archive is of cluster version %d, and this command knows only up to version %d: use the release that the nodes ran", version, api.NewestClusterVersion)
+		}
 		left.Snapshot.Shard = left.Snapshot.Shard.WithForgottenSkips(endOfObjects(left))
 		archived[id], r.known.Shards[id] = archivedShard{left, a, history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}, r.known}, left.Snapshot.Shard
 	}

@@ -40,7 +40,9 @@ func (a *Admin) inheritLoss(s *session.Session, r *api.Request, given *api.Loss)
 		s.Fail(r, api.Code_INVALID, "the loss must name a shard, and where it ends")
 	case refusesAbove(s, r, given.To, 4*api.MaxAbove):
 	case m.Shards[loss.Shard].Inherited.Has(loss.Range.To - 1):
-		s.Send(&api.Response{Id: r.Id})
+		s.Send(&api.Response{Id: r.Id, Next: uint64(m.Shards[loss.Shard].Inherited.Reach(loss.Range.To - 1))}) // A leap may have taken it further.
+	case m.Shards[loss.Shard].Open().Start >= loss.Range.To:
+		s.Fail(r, api.Code_CONFLICT, "the shard has gone beyond the end of the loss")
 	default:
 		a.propose(s, shardmap.Command{Inherit: &loss})
 		s.Fail(r, api.Code_RETRY, "the shard has yet to go on after the loss")

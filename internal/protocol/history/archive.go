@@ -43,12 +43,14 @@ type Archive interface {
 	MarkSeen(Place) error
 	// VoidMarkers has every restore ignore the final markers of a shardmap.Finish. It reports whether another node has done so in this bucket.
 	VoidMarkers(p Place, finish uint64) (shared bool, _ error)
+	// Voided returns how many nodes have done so for each of a cluster's.
+	Voided(cluster uint64) (map[uint64]int, error)
 	// Confirm reads the first packs that end within a range, whole, from a bucket that all
 	// the witnesses have seen. It returns how far they are sound, even if it also fails.
 	Confirm(of ArchivedShard, span record.Range, witnesses []shardmap.Member) (record.Offset, error)
 	// Collect deletes the objects that nobody will need again, a pack only after some time in the trash, and looks for damage. It reads the suspect packs whole.
 	Collect(of ArchivedShard, suspects []shardmap.Object) (Collected, error)
-	// Scrub reads the first of the evicted packs that are due between two times, each being
+	// Scrub reads the first of the packs that are due between two times, each being
 	// due once in a period. It returns those that are damaged and how far it came, even if it also fails.
 	Scrub(of ArchivedShard, from, to time.Time, period time.Duration) (damaged []shardmap.Object, reached time.Time, _ error)
 	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.
@@ -124,7 +126,7 @@ type ArchiveConfig struct {
 	Local time.Duration
 	// PackAfter is the longest that the disk waits to pack a record.
 	PackAfter time.Duration
-	// ScrubPeriod is how often each evicted pack is read.
+	// ScrubPeriod is how often each archived pack is read.
 	ScrubPeriod time.Duration
 	// TimeOfDay dates an era, and paces the scrub.
 	TimeOfDay func() time.Time

@@ -11,7 +11,7 @@ import (
 // maxSuspects bounds the damaged packs that each collection reads again. A later scrub finds any others.
 const maxSuspects = 8
 
-// An archiveScrub is a node's reading of a shard's evicted packs, each of which is due once in a ScrubPeriod.
+// An archiveScrub is a node's reading of a shard's archived packs, each of which is due once in a ScrubPeriod.
 type archiveScrub struct {
 	// The packs that are due between these times of day have yet to be read.
 	from, to time.Time
@@ -34,7 +34,7 @@ func (s *Shard) scrubIsDue() bool {
 	return s.archiver.scrub.from.Before(s.archiver.scrub.to) && s.scrubsArchive()
 }
 
-func (s *Shard) scrubsArchive() bool { return s.hasEvictedFrom(0) && s.purgesArchive() }
+func (s *Shard) scrubsArchive() bool { return len(s.Info().Archive.Volumes) > 0 && s.purgesArchive() }
 
 // scrubArchive leaves it to a collection to report what it finds, and to look for a spare.
 func (s *Shard) scrubArchive() {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -19,6 +20,8 @@ type voiding struct {
 	failure error
 	// done is the last Finish.ID whose markers it has voided.
 	done uint64
+	// found is the last whose markers were void when it uploaded one.
+	found uint64
 }
 
 // finishReport returns what the map has yet to learn from this node, or nil.
@@ -32,19 +35,21 @@ func (h *History) finishReport() *shardmap.FinishReport {
 	case shardmap.Stopped:
 		era := h.Map.Eras.Present()
 		report.MarkedIn = era
+		spoiled := h.archiver.voiding.found == finish.ID
+		report.Spoiled = spoiled && h.Map.ClusterVersion() >= api.ClusterVersion5
 		for _, s := range h.shards {
 			if end, known := s.writesEnd(); known {
 				report.Ends = append(report.Ends, end)
 			}
 			uploaded := s.archiver.basis
-			if s.Info().Archive.Final.MarkedIn != era && uploaded.era == era && uploaded.final == finish.ID && !s.snapshotIsAhead() {
+			if !spoiled && s.Info().Archive.Final.MarkedIn != era && uploaded.era == era && uploaded.final == finish.ID && !s.snapshotIsAhead() {
 				report.Marked = append(report.Marked, s.ID)
 			}
 		}
 	case shardmap.Resuming:
 		report.Voided = h.archiver.voiding.done == finish.ID
 	}
-	if !report.Saved && !report.Voided && len(report.Ends)+len(report.Marked) == 0 {
+	if !report.Saved && !report.Voided && !report.Spoiled && len(report.Ends)+len(report.Marked) == 0 {
 		return nil
 	}
 	return &report
@@ -119,7 +124,7 @@ func (s *Shard) finalMarker() uint64 {
 // holdsUpFinish reports whether an operator waits for the shard's next upload.
 func (s *Shard) holdsUpFinish() bool { return s.Info().Archive.Final.End > s.archivedEnd() }
 
-// voidMarkers lets writes resume. It needs no era, since all that it can cost a copy's original is a loss in a restore.
+// voidMarkers lets writes resume. It needs no era, since all that it can cost a copy's original is another finish.
 func (h *History) voidMarkers(now time.Duration) {
 	v, finish := &h.archiver.voiding, h.Map.Finish
 	if finish.State != shardmap.Resuming {
@@ -153,6 +158,8 @@ func (h *History) finishProblem() string {
 		return fmt.Sprintf("writes can't resume until the archive's final markers are void: %v", h.archiver.voiding.failure)
 	case m.Finish.State == shardmap.Resuming:
 		return "writes resume once two nodes have voided the final markers in the same archive"
+	case h.archiver.voiding.found == m.Finish.ID && m.ClusterVersion() < api.ClusterVersion5:
+		return stopped + ". A copy of the cluster has resumed, which voids the finish: resume, and finish again"
 	case len(m.YetToStop()) > 0:
 		return fmt.Sprintf("%s. The archive is not finished until these members are running or removed: %s", stopped, strings.Join(m.YetToStop(), ", "))
 	case unmarked > 0:

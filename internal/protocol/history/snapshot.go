@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -29,6 +30,8 @@ type Snapshot struct {
 	HalfRestored bool `cbor:"10,keyasint,omitempty"`
 	// Final is the shard's final marker, or 0. See shardmap/finish.go.
 	Final uint64 `cbor:"12,keyasint,omitempty"`
+	// ClusterVersion is the map's, or 0 from 0.5.0 or earlier. A release that doesn't know it could drop some of the state.
+	ClusterVersion api.ClusterVersion `cbor:"13,keyasint,omitempty"`
 }
 
 // ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
@@ -42,10 +45,11 @@ type snapshotBasis struct {
 	halfRestored              bool
 	doubt, final              uint64
 	lead                      record.Offset
+	version                   api.ClusterVersion
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.finalMarker(), s.Info().Lead}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.finalMarker(), s.Info().Lead, s.all.Map.ClusterVersion()}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {
@@ -85,6 +89,7 @@ func (s *Shard) afterSnapshot(job func()) {
 		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
 		snapshot.HalfRestored = basis.halfRestored
 		snapshot.Final = basis.final
+		snapshot.ClusterVersion = basis.version
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}
@@ -98,12 +103,19 @@ func (s *Shard) afterSnapshot(job func()) {
 		}
 		archive, of, place := s.all.Archive, s.archived(), s.all.place()
 		var next record.Offset
+		var voided map[uint64]int
 		var err error
 		archive.Go(func() {
 			if err = archive.Enter(place); err == nil {
 				next, err = archive.SaveSnapshot(of, snapshot, checkpoint)
 			}
+			if err == nil && snapshot.Final != 0 {
+				voided, err = archive.Voided(of.Cluster)
+			}
 		}, func() {
+			if voided[snapshot.Final] > 0 {
+				s.all.archiver.voiding.found = max(s.all.archiver.voiding.found, snapshot.Final)
+			}
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis, s.archiver.snapshotEnd = s.all.Now(), basis, snapshot.Shard.Archived().To
 				s.archiver.snapshotNext, s.archiver.snapshotFloors, s.archiver.snapshotOf = next, snapshot.Floors, of

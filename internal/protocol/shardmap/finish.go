@@ -16,6 +16,7 @@ import (
 //
 // Writes resume only once the bucket has an object that voids those markers. To delete them would not do,
 // since an upload may arrive late. A marker counts only in the era in which it was uploaded.
+// A copy of the disks may resume too. The cluster then finishes again under a new id, and takes no write meanwhile.
 // All of this needs api.ClusterVersion4.
 //
 // lab/model/finish has a model of these rules. Change that first.
@@ -62,6 +63,8 @@ type FinishReport struct {
 	MarkedIn EraID            `cbor:"6,keyasint,omitempty"`
 	// Voided says that it has voided the markers, in a bucket in which another node has too.
 	Voided bool `cbor:"5,keyasint,omitempty"`
+	// Spoiled says that another history has voided them, so the finish must begin again. It needs api.ClusterVersion5.
+	Spoiled bool `cbor:"7,keyasint,omitempty"`
 }
 
 // A WritesEnd is a committed offset, from which an epoch has only records that no restore needs.
@@ -125,6 +128,9 @@ func (m *Map) noteFinish(by NodeID, r FinishReport) {
 		if len(m.YetToStop()) == 0 {
 			*f = Finish{ID: f.ID, State: Stopped}
 		}
+	case f.State == Stopped && r.Spoiled:
+		m.resumeWrites()
+		m.changeFinish(FinishChange{After: r.ID})
 	case f.State == Stopped:
 		for _, end := range r.Ends {
 			// The writer of any later epoch knows of the stop, since every member does.

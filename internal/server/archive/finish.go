@@ -22,7 +22,7 @@ func (a *Archive) VoidMarkers(p history.Place, finish uint64) (shared bool, _ er
 	return voided[finish] > 1, err
 }
 
-// Voided returns how many nodes have voided each final marker of a cluster.
+// Voided implements history.Archive.
 func (a *Archive) Voided(cluster uint64) (map[uint64]int, error) {
 	names, err := a.bucket.List(resumedFolder(cluster))
 	voided := map[uint64]int{}

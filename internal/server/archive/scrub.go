@@ -19,7 +19,7 @@ func (a *Archive) Scrub(of history.ArchivedShard, from, to time.Time, period tim
 	for _, v := range of.Volumes {
 		err := a.useIndex(of, v, func(x *index) error {
 			for _, p := range x.packs {
-				if p.Range.To > of.Floor && p.Range.From < of.Evicted && wait(p.Object) < to.Sub(from) {
+				if p.Range.To > of.Floor && wait(p.Object) < to.Sub(from) {
 					due = append(due, p.Object)
 				}
 			}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
@@ -20,6 +23,14 @@ import (
 type Snapshot struct {
 	history.Snapshot
 	State shardlog.SavedState `cbor:"20,keyasint"`
+}
+
+// tripwire is a section that no release can decode. Those up to 0.5.0 check no snapshot's version, and 0.4.0 would
+// restore one without its timers. From api.ClusterVersion5 on, each snapshot has it, so that they fail instead.
+var tripwire = shardlog.Section{Name: fences.Definition.Name, Data: codec.Append(nil, "use the command of a later release")}
+
+func isTripwire(s shardlog.Section) bool {
+	return s.Name == tripwire.Name && bytes.Equal(s.Data, tripwire.Data)
 }
 
 // snapshotsKept leaves a shard one to spare, in case the newest is damaged.
@@ -43,6 +54,9 @@ func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, che
 		return 0, history.ErrNoState
 	}
 	state.Sections = slices.DeleteFunc(state.Sections, func(s shardlog.Section) bool { return s.Name == registry.Definition.Name })
+	if s.ClusterVersion >= api.ClusterVersion5 {
+		state.Sections = append(state.Sections, tripwire)
+	}
 	contents := codec.Append(nil, Snapshot{s, state})
 	o := newObject(of, record.Range{To: state.Next}, xxhash.Sum64(contents), len(contents))
 	o.Change = s.MapVersion
@@ -64,6 +78,7 @@ func (a *Archive) downloadSnapshot(of history.ArchivedShard, o shardmap.Object) 
 	if xxhash.Sum64(contents) != o.Digest || codec.Decode(contents, s) != nil || s.Shard == nil || len(s.Eras.Line) == 0 {
 		return nil, errOtherContents
 	}
+	s.State.Sections = slices.DeleteFunc(s.State.Sections, isTripwire)
 	return s, nil
 }
 

@@ -21,6 +21,13 @@ type report struct {
 
 // order is Map.changeFinish.
 func (c config) order(s state, steps *model.Steps[state]) {
+	// A recovery may go back to a stop whose markers are void, as a copy's resume leaves them. Map.noteFinish then begins another.
+	if t := s; s.m.phase == stopped && s.m.finish < c.finishes && (s.bucket.voided[0] | s.bucket.voided[1]).has(s.m.finish) {
+		t.m.resumeWrites()
+		t.m.finish++
+		t.m.phase = stopping
+		steps.Add(t, "a node finds the markers void, and finish %d begins", t.m.finish)
+	}
 	switch m := &s.m; {
 	case m.phase == writing && m.finish < c.finishes:
 		m.finish++

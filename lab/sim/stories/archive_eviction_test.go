@@ -142,3 +142,14 @@ func TestAPackOfHundredsOfEpochsIsEvicted(t *testing.T) {
 	s.expect(s.evicted() >= end, "the disks have given up %d of %d records", s.evicted(), end)
 	s.end(events...)
 }
+
+func TestTheScrubMendsAPackThatTheDisksStillHave(t *testing.T) {
+	config := archiving(0)
+	config.Tuning.ScrubPeriod = 20 * time.Second
+	s := begin(t, config)
+	events := s.archiveMany(2)
+	s.Run(5 * time.Second)
+	s.flipBit(s.Bucket.Names(".pack")[0])
+	s.Run(2 * config.Tuning.ScrubPeriod)
+	s.expectList(s.expectOpenEnded(1), events...)
+}

@@ -11,8 +11,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/server/archive"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -363,4 +365,23 @@ func TestAFinishMendsThePacksThatWereDamagedSinceTheirUpload(t *testing.T) {
 			s.expectList(s.expectOpenEnded(0), events...)
 		})
 	}
+}
+
+func TestAFinishBeginsAgainOnceACopyHasVoidedIt(t *testing.T) {
+	s := begin(t, neverArchiving())
+	s.save("last")
+	s.finishArchive()
+	first := s.Map().Finish.ID
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	_, err := archive.New(s.Bucket, nil, nil).VoidMarkers(history.Place{Cluster: s.Map().Cluster, Shards: 3, Node: 1}, first)
+	s.expect(err == nil, "voiding the markers: %v", err)
+	era := s.Map().Eras.Present()
+	s.startAll()
+	s.until(func() bool {
+		s.expect(s.Map().Finish.RefusesWrites(), "writes have resumed")
+		return s.Map().Eras.Present() != era && s.Map().Unmarked() == 0
+	})
+	s.expectList(s.expectOpenEnded(0), "last")
 }

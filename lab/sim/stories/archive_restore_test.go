@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
@@ -156,4 +157,18 @@ func TestARestoreTakesAnOlderPackForADamagedOne(t *testing.T) {
 	s.flipBit(purged)
 	restored, contents := s.salvageArchive()
 	s.expect(slices.Equal(restored, events) && contents.Losses == 0, "a restore would have %v, and %d losses", restored, contents.Losses)
+}
+
+func TestNoReleaseRestoresAnArchiveOfAVersionThatItDoesNotKnow(t *testing.T) {
+	config := archiving(0)
+	config.Tuning.NewestVersion = api.NewestClusterVersion + 1
+	s := begin(t, config)
+	s.archiveMany(1)
+	_, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, 1, 0)
+	s.expect(err != nil && strings.Contains(err.Error(), "use the release that the nodes ran"), "this release gives %v", err)
+
+	var snapshot archive.Snapshot // Releases up to 0.5.0 decode all its sections, and look at no version.
+	s.expect(codec.Decode(s.Bucket.Objects[s.Bucket.Names(".snapshot")[0]], &snapshot) == nil, "the snapshot is damaged")
+	_, err = backup.DecodeMachines(0, snapshot.State.Sections)
+	s.expect(err != nil, "an earlier release would restore it")
 }
