@@ -33,7 +33,7 @@ Collections now come more often than the trash is emptied. That gave more than w
 ## Costs and limits
 
 - Each shard is listed, and its state saved, three times as often. A purged pack and its replacement are read twice.
-- Only packs go through the trash. The original makes a deleted index again, and saves its own snapshots when it starts. Until it has, a restore of its era may fail.
+- Only packs go through the trash. The original makes a deleted index again, and saves its own snapshots when it starts. Until it has, a restore of its era may fail. Putting indexes there too was tried: it passed the stories, but costs two more requests for each upload, and a restore needs no index.
 - The notes go by the time of day. A clock that is ahead shortens the wait. A note from the future is written again.
 - `archive discard` deletes at once. It names an era, counts its packs and wants `--yes`.
 - Nodes of 0.4.0 ignore the notes, and delete at once.
