@@ -29,4 +29,4 @@
 - A trim that is called off, or that meets a change of epoch or of namespaces, may be done in some shards only. If that brings the namespace within its quota, the others keep older events until the next trim.
 - Until an upgrade from 0.4.0 is finished, nothing calls a trim off.
 
-**Tests.** The simulator's checker no longer lets removed events excuse a trim, in any seed or story. The rule is `N3`, with four mutants. No model has quotas, and none was written for this. `TestRemovalsAndAQuotasTrimsDoNotStarveEachOther` and `TestAShardThatIsDownStopsNeitherDeletionsNorOtherShardsTrims` check progress.
+**Tests.** The simulator's checker no longer lets removed events excuse a trim, in any seed or story. The rule is `N3`, with four mutants. `lab/model/quota` checks the order in every state of a small model. `TestRemovalsAndAQuotasTrimsDoNotStarveEachOther` and `TestAShardThatIsDownStopsNeitherDeletionsNorOtherShardsTrims` check progress.

@@ -14,4 +14,4 @@
 
 **Cost.** One sync of the Raft log in a recovery that keeps records which only the writer has, for all of a turn's shards together. It was not timed on real nodes. A takeover from a dead writer pays nothing.
 
-**Test.** `TestAForgottenTakeoverResyncsItsCursorsThoughTheTailWasCopied` got no resync before. No model has planned epochs beside leaps.
+**Test.** `TestAForgottenTakeoverResyncsItsCursorsThoughTheTailWasCopied` got no resync before. So does the search `leaps/flaw/a-copy-leaves-no-note`.

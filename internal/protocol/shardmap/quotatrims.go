@@ -17,6 +17,7 @@ import (
 //  4. A new writer doesn't know what the last one counted, so each change of epoch ends the generation too.
 //
 // All of this needs api.ClusterVersion4. Package quota has the writers' part, and journal/removals-and-a-quotas-trim.md the options.
+// lab/model/quota has a model of these rules. Change that first.
 
 // A QuotaTrim gives up the oldest events of a namespace that is over its quota, and chose to trim. A restore may do so for any.
 type QuotaTrim struct {

@@ -7,7 +7,7 @@
 //   - Unless the writer has restarted, the shard keeps none of the records that such a close had dropped.
 //
 // Followers learn of commits only from the writer and the map, so the writer's commit point stands for all that was seen.
-// When a shard leaps, and where it lands, is in landing.go.
+// When a shard leaps, and where it lands, is in landing.go. A planned epoch is in planned.go.
 package leaps
 
 import (
@@ -61,6 +61,11 @@ var Searches = []model.Search{
 	soundLanding.search("snapshots"),
 	coldStartGoesOn.search("flaw/a-cold-start-goes-on"),
 	leadIsForgotten.search("flaw/the-lead-is-forgotten"),
+	soundPlan.search("planned-epoch"),
+	skipIsNoLeap.search("flaw/a-planned-skip-is-no-leap"),
+	startIsAlwaysTrusted.search("flaw/a-planned-start-is-always-trusted"),
+	startIsNeverTrusted.search("flaw/a-planned-start-is-never-trusted"),
+	copyLeavesNoNote.search("flaw/a-copy-leaves-no-note"),
 }
 
 func (f flaw) search(name string) model.Search {
