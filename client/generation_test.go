@@ -97,3 +97,19 @@ func TestOnlyTheFirstCreationOfAGroupSaysThatItMadeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACreationThatIsStoredIsNeverSaidToBeRefused(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	brief, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, creator := connect(t, interceptedAt(api.OpGroupLag, cancel))
+	if err := creator.CreateGroup(brief, client.Group{Name: name, Streams: name}, client.Start{}); err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("the creation got %v", err)
+	}
+	_, resetter := connect(t, interceptedAt(api.OpGroupLag, func() { must(0, c.DeleteGroup(ctx, name)) }))
+	if err := resetter.ResetGroup(ctx, name, client.Start{}); err != nil {
+		t.Errorf("a reset that a deletion followed got %v", err)
+	}
+}

@@ -66,7 +66,7 @@ func (c *Client) EnsureGroup(ctx context.Context, g Group, start Start) (created
 		return false, err
 	}
 	defined, created, err := c.ensureGroup(ctx, g, start, true)
-	if err == nil {
+	if err == nil && !created {
 		// An earlier call may have failed before the shards began, and they would then miss what retention removes.
 		_, err = c.lag(ctx, defined)
 	}
@@ -154,7 +154,14 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 	}
 	// This has each shard begin, so that it notices from now on what retention removes.
 	g.Generation = ack.Offset + 1
-	return c.lag(ctx, g)
+	switch lag, err := c.lag(ctx, g); {
+	case errors.Is(err, ErrConflict): // A later reset or deletion has ended the generation.
+		return new(api.GroupLag), nil
+	case err != nil: // The command is stored, so this must not pass for a refusal.
+		return nil, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: err, Detail: "the group is defined, and some shard has yet to begin it"}
+	default:
+		return lag, nil
+	}
 }
 
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.

@@ -61,6 +61,7 @@ func (c *Client) offsetsOf(ctx context.Context, streams string, start Start) ([]
 // end returns the offset after all that a shard has acknowledged. Any linearizable look-up says
 // that, and this one is cheap and needs only the right to read the streams.
 func (c *Client) end(ctx context.Context, shard uint32, streams string) (uint64, error) {
-	r := c.lookUpIn(ctx, shard, api.OpListGroups, streams, nil)
+	// No group has so long a name. One that was listed might consume streams that the token may not read.
+	r := c.lookUpIn(ctx, shard, api.OpListGroups, streams+strings.Repeat("x", max(api.MaxNameBytes-len(streams), 0)), nil)
 	return r.Response.GetNext(), r.Err
 }

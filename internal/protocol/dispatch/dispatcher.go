@@ -237,6 +237,7 @@ func (d *dispatcher) sweep(now time.Duration) {
 	if d.scanned >= d.shard.log.Applied() {
 		d.removedBefore = nil // It has a copy of all trims.
 	}
+	d.sweepDisks()
 	d.sweepResting(now)
 	if horizon := min(d.shard.log.Horizon(), d.scanned); horizon > d.horizon {
 		d.loadExpired()

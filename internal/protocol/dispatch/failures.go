@@ -66,7 +66,7 @@ func (s *stream) fail(failed sent, isReplay bool, text string, delayMs uint32) {
 	*last = failureAt(s.d.groups.Now(), *failures, min(delayMs, uint32(api.MaxRetryAfter.Milliseconds())))
 	last.text = api.FailureText(text)
 	s.d.noteChange(s)
-	s.d.unsaved = true
+	s.d.unsaved = s.d.unsaved || *failures == 1 || !s.d.sparing
 	if s.mayPark(*failures) {
 		s.park(failed, isReplay, text)
 	}

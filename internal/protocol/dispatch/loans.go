@@ -38,7 +38,7 @@ type loan struct {
 
 // mayLend reports whether the shard can take a loan now.
 func (d *dispatcher) mayLend() bool {
-	return !d.refused && !d.noRoom && d.groups.Version() >= api.ClusterVersion4
+	return !d.refused && !d.noRoom && !d.sparing && d.groups.Version() >= api.ClusterVersion4
 }
 
 // move takes the next step in changing the stream's owner, if that is wanted. It reports whether the stream must wait for that.

@@ -27,6 +27,9 @@ type saving struct {
 	unsaved bool
 	savedAt time.Duration
 	noRoom  bool
+	// sparing is set while a disk is nearly full. No events come then, so all that a group writes has an end,
+	// but for the counts of repeated failures and the loans of their streams. Those wait until there is room.
+	sparing bool
 	// refused is set from when a record could not be proposed, until the next sweep.
 	refused bool
 	// hurried is set while it is in Groups.hurried. moves has the streams whose loans change with the next record.
@@ -101,8 +104,11 @@ func (d *dispatcher) save() bool {
 	p := d.progress()
 	marks := groups.Marks{Next: d.scanned, Roster: max(p.Roster, d.group.rosterAt), Settled: d.settled, Gaps: d.gaps}
 	c := &groups.Change{Marks: marks, Parked: d.parked, Unparked: d.unparked, Loans: d.changesOfLoans()}
+	var spared []*stream
 	for _, name := range slices.Sorted(maps.Keys(d.changed)) {
-		if s := d.streams[name]; s != nil && s.From < s.End {
+		if s := d.streams[name]; s != nil && d.sparing && s.onlyRepeats(p.Backlogs[name]) {
+			spared = append(spared, s)
+		} else if s != nil && s.From < s.End {
 			c.Backlogs = append(c.Backlogs, s.Backlog)
 			if s.Failures > 0 && s.firstFailure.delayMs > 0 && d.groups.Version() >= api.ClusterVersion4 {
 				c.Delays = append(c.Delays, groups.Delay{Stream: name, Ms: s.firstFailure.delayMs})
@@ -131,8 +137,25 @@ func (d *dispatcher) save() bool {
 	}
 	d.moves = nil
 	clear(d.changed)
+	for _, s := range spared {
+		d.noteChange(s)
+	}
 	d.parked, d.unparked, d.unsaved, d.proposed = nil, nil, false, offset+1
 	return true
+}
+
+// onlyRepeats reports whether the backlog is as it was saved, but for more failures of an event that had failed.
+func (s *stream) onlyRepeats(saved groups.Backlog) bool {
+	return saved.Failures > 0 && s.Failures > 0 && s.From == saved.From && s.End == saved.End
+}
+
+// sweepDisks follows whether records must be spared.
+func (d *dispatcher) sweepDisks() {
+	was := d.sparing
+	if d.sparing = d.shard.log.HasFullDisk(); was && !d.sparing {
+		d.unsaved = d.unsaved || len(d.changed) > 0
+		d.wakeAll()
+	}
 }
 
 // whenSaved calls done once all that has been acknowledged so far is committed, or this dispatcher can't commit it.

@@ -17,6 +17,8 @@ type Log interface {
 	Epoch() record.Epoch
 	// RecordsIn counts the offsets of a range that were not skipped.
 	RecordsIn(record.Range) uint64
+	// HasFullDisk reports whether records use up a disk's reserve.
+	HasFullDisk() bool
 }
 
 // A Shard has the dispatchers of one shard, while this node writes it. It implements groups.Driver.

@@ -61,10 +61,15 @@ func (s *shard) checkDisks(w *write) verdict {
 	return admitted
 }
 
+// HasFullDisk reports whether the disk of any replica is nearly full. It implements dispatch.Log.
+func (s *shard) HasFullDisk() bool {
+	return slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool { return s.set.hasFullDisk(r.Node) })
+}
+
 // takeDiskRoom reports whether the disks of the shard's replicas have room for a
 // write. If one is nearly full, the write is charged to the allowance.
 func (s *shard) takeDiskRoom(w *write) bool {
-	if !slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool { return s.set.hasFullDisk(r.Node) }) {
+	if !s.HasFullDisk() {
 		return true
 	}
 	if len(w.Events) > 0 {

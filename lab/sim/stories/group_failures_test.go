@@ -128,3 +128,33 @@ func TestTheDelayOfAnEventThatIsGoneHoldsUpNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriesWriteNothingToDisksThatAreNearlyFull(t *testing.T) {
+	s := &taskStory{groupStory: beginGroup(t, sim.Config{}, 0, 2)}
+	s.everyHandler(func(b *clientcore.Batch) (time.Duration, int) {
+		_, n := failsOnPoison(b)
+		return 30 * time.Millisecond, n
+	})
+	for _, k := range s.members {
+		k.RetryAfter, k.Concurrency = 200*time.Millisecond, 1
+	}
+	s.appendToAll("poison")
+	for _, n := range s.Nodes {
+		n.FillDisk()
+	}
+	s.Run(5 * time.Second)
+	before := s.progressRecords()
+	s.Run(20 * time.Second)
+	s.expect(s.progressRecords() == before, "the group has written %d records", s.progressRecords()-before)
+
+	for _, n := range s.Nodes {
+		n.ResumeDisk()
+	}
+	s.Run(2 * time.Second)
+	s.Writer(0).Crash()
+	s.everyHandler(func(b *clientcore.Batch) (time.Duration, int) {
+		s.expect(b.Failures > 10, "only %d failures were saved once there was room", b.Failures)
+		return time.Millisecond, 1
+	})
+	s.AwaitConsumed(s.group)
+}
