@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -40,11 +39,15 @@ type DoneBatch struct {
 	Failure error
 }
 
-// WithMeta returns options whose member keeps some items in its registration, for whoever resumes it.
-func WithMeta(o ConsumeOptions, meta map[string]string) ConsumeOptions {
-	o.meta = meta
+// Resumable returns options whose member keeps some items in its registration, for whoever resumes it.
+func Resumable(o ConsumeOptions, meta map[string]string) ConsumeOptions {
+	o.meta = map[string]string{api.TermKey: termText(0)}
+	maps.Copy(o.meta, meta)
 	return o
 }
+
+// termText is as long for each term that a gateway gives, so that a resumption needs no room in a full shard.
+func termText(term uint64) string { return fmt.Sprintf("%08d", term) }
 
 // ResumeMember takes a member over, and returns a Batch without events for each of r.InHand. It
 // fails with ErrNoLease if the member has ended. options is given its registration, whose TTL it keeps.
@@ -99,7 +102,7 @@ func (c *Client) raiseTerm(ctx context.Context, group, name string, below, term 
 		}
 		meta := map[string]string{}
 		maps.Copy(meta, in.Meta)
-		meta[api.TermKey] = strconv.FormatUint(term, 10)
+		meta[api.TermKey] = termText(term)
 		in.Meta = meta
 		ack, err := c.UpdateIf(ctx, in)
 		if !errors.Is(err, ErrConflict) {

@@ -26,7 +26,7 @@ func (c cluster) expectFailing(group string, streams int) {
 
 func TestACommandThatFailsInADrainKeepsItsDelay(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Shards: 1})
+	c := startCluster(t, localcluster.Config{})
 	c.run("append", "s", "task")
 	const command = `echo '{"type": "begun"}'; sleep 2; echo 1h >$TIDELINE_RETRY_AFTER_FILE; exit 1`
 	member := c.start("consume", "g", "--streams", "s", "--drain", "1h", "--", "sh", "-c", command)
@@ -37,7 +37,7 @@ func TestACommandThatFailsInADrainKeepsItsDelay(t *testing.T) {
 
 func TestTheDelayThatABatchAsksForHoldsForEachOfItsStreams(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Shards: 1})
+	c := startCluster(t, localcluster.Config{})
 	for _, stream := range []string{"s1", "s2"} {
 		check(t, errOf(c.ownClient().Append(deadline(t), stream, []byte("a"), []byte("b"))))
 	}

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,7 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
 // resuming returns the least request that resumes a batch's member.
@@ -27,7 +31,7 @@ func (m *memberCall) acknowledge(r *api.AcknowledgeRequest) *api.AcknowledgeResp
 
 func TestAResumedMemberKeepsAllThatItJoinedWith(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCluster(t, localcluster.Config{Shards: 1}), deadline(t)
+	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
 	old, err := callConsume(ctx, t, c.addrs[0], &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 600_000, MaxEvents: 1})
 	check(t, err)
 	old.acknowledge(new(api.AcknowledgeRequest))
@@ -48,7 +52,7 @@ func TestAResumedMemberKeepsAllThatItJoinedWith(t *testing.T) {
 
 func TestAReceiptFromBeforeAResetSkipsNothing(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCluster(t, localcluster.Config{Shards: 1}), deadline(t)
+	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
 	c.run("append", "s", "one")
 	join := &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 600_000}
 	before, err := callConsume(ctx, t, c.addrs[0], join)
@@ -72,4 +76,32 @@ func TestAReceiptFromBeforeAResetSkipsNothing(t *testing.T) {
 	if status.Code(err) != codes.NotFound {
 		t.Errorf("with another member's batch in hand, it got %v", err)
 	}
+}
+
+func TestAMemberIsResumedInAShardWithoutRoom(t *testing.T) {
+	t.Parallel()
+	c, ctx := shell{t, clustertest.Start(t, localcluster.Config{Shards: 1, Args: []string{"--max-shard-state", "32MiB"}}).Addrs()}, deadline(t)
+	old, err := callConsume(ctx, t, c.addrs[0], &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 600_000})
+	check(t, err)
+	old.acknowledge(new(api.AcknowledgeRequest))
+	own, name := c.ownClient(), 0
+	fits := func(key string, size int) bool {
+		_, err := own.Put(ctx, key, make([]byte, size), client.PutOptions{})
+		if !errors.Is(err, client.ErrStateFull) {
+			check(t, err)
+		}
+		return err == nil
+	}
+	const first = 1000
+	fits("last", first)
+	for _, size := range []int{60_000, 1000} {
+		for name++; fits(fmt.Sprint(name), size); name++ {
+		}
+	}
+	for size, step := first, 1024; step > 0; step /= 2 { // This takes the last byte.
+		if fits("last", size+step) {
+			size += step
+		}
+	}
+	check(t, errOf(callConsume(ctx, t, c.addrs[1], resuming(old.first, &api.ConsumeRequest_Resume{Term: 1}))))
 }

@@ -122,7 +122,7 @@ func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Pr
 		c.Parked = append(c.Parked, Notice(c.Marks.Next))
 	}
 	l.Driver.Replaced(w.Name)
-	return l.propose(w.Name, c)
+	return l.propose(w.Name, c, l.room.Limit())
 }
 
 // Notice returns the notice of a gap, after which the group goes on at next.

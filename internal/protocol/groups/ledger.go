@@ -20,6 +20,9 @@ var Ledgers = &machine.Definition{Name: "progress", New: func(s machine.Shard) m
 	return l
 }}
 
+// sparedPart is the part of a shard's room into which no progress grows. A backlog would otherwise keep out the members that could end it.
+const sparedPart = 64
+
 // A Ledger has every group's Progress in one shard.
 type Ledger struct {
 	// Driver must be set before the shard serves.
@@ -87,16 +90,20 @@ func (l *Ledger) Append(group string, c *Change) (record.Offset, api.Code) {
 	if !l.log.Open() {
 		return 0, api.Code_RETRY
 	}
-	proposal := l.propose(group, c)
+	limit := l.room.Limit()
+	if c.Begin == nil {
+		limit -= limit / sparedPart
+	}
+	proposal := l.propose(group, c, limit)
 	if proposal.Refusal != api.Code_OK {
 		return 0, proposal.Refusal
 	}
 	return l.log.Append(group, proposal.Data), api.Code_OK
 }
 
-func (l *Ledger) propose(group string, c *Change) machine.Proposal {
+func (l *Ledger) propose(group string, c *Change, limit int) machine.Proposal {
 	p := l.Current(group)
-	if p == nil && c.Begin != nil && !l.hasPlaceFor(c.Begin.Tenant) || !l.room.Reserve(p.charge(), p.chargeAfter(c)) {
+	if p == nil && c.Begin != nil && !l.hasPlaceFor(c.Begin.Tenant) || !l.room.ReserveWithin(p.charge(), p.chargeAfter(c), limit) {
 		return machine.Refuse(api.Code_STATE_FULL)
 	}
 	if l.proposed == nil {
@@ -140,7 +147,7 @@ func (l *Ledger) Propose(w machine.Write) machine.Proposal {
 			c.Parked = append(c.Parked, parked)
 		}
 	}
-	return l.propose(w.Name, c)
+	return l.propose(w.Name, c, l.room.Limit())
 }
 
 func (p *Progress) is(ref *api.GroupRef) bool {

@@ -128,7 +128,7 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 	if r.Resume != nil {
 		err = m.resume(ctx, c, r)
 	} else {
-		o := client.WithMeta(m.configure(cmp.Or(duration(r.TtlMs), client.DefaultTTL)), m.limits.meta())
+		o := client.Resumable(m.configure(cmp.Or(duration(r.TtlMs), client.DefaultTTL)), m.limits.meta())
 		o.Start, o.ParkAfter, o.Generation = start, int(r.ParkAfter), r.Generation
 		m.Member, err = c.Join(ctx, r.Group, *r.Streams, o)
 	}

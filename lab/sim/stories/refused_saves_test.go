@@ -86,3 +86,21 @@ func TestAGroupSkipsNothingWhileItsShardFillsAndEmpties(t *testing.T) {
 		})
 	}
 }
+
+func TestAGroupsBacklogLeavesRoomForItsMembers(t *testing.T) {
+	s := beginGroup(t, sim.Config{Tuning: smallState}, 0, 1)
+	s.everyHandler(failsOnPoison)
+	s.members[0].RetryAfter = time.Hour
+	for _, batch := range []int{100, 1} { // The last streams take what a larger record had to leave.
+		for full := false; !full; full = s.producer.Lag(s.group).FullShards > 0 {
+			for range batch {
+				s.producer.Append(fmt.Sprintf("jobs/%0100s", s.producer.Unique()), "poison")
+			}
+			if s.Run(300 * time.Millisecond); batch > 1 && s.producer.Lag(s.group).Streams >= 1400 {
+				break
+			}
+		}
+	}
+	k := s.join()
+	s.RunUntil(5*time.Second, k.IsMember)
+}
