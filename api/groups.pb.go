@@ -710,6 +710,7 @@ type RunAck struct {
 	Stream  string `protobuf:"bytes,7,opt,name=stream,proto3" json:"stream,omitempty"`
 	Subject uint64 `protobuf:"varint,8,opt,name=subject,proto3" json:"subject,omitempty"`
 	// With ROOM. With RELEASED, unless it is 0: the member has dropped events that took its room, and takes so many at a time.
+	// With FAILED: how often the event had failed before.
 	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
 	// With FAILED: the pause before the next try, in place of the usual one.
 	RetryAfterMs uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`

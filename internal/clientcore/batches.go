@@ -84,7 +84,7 @@ func (st *memberStream) reportFailure() {
 	f := *st.lastFailure(r.first.Kind)
 	st.replayFailure = nil // A parked event's count begins anew, so it can't show whether this one has been counted.
 	st.endRun()
-	r.seat.say(&api.RunAck{Kind: api.RunAck_FAILED, Run: r.id, Next: r.next, Error: f.text, RetryAfterMs: f.afterMs})
+	r.seat.say(&api.RunAck{Kind: api.RunAck_FAILED, Run: r.id, Next: r.next, Count: f.before, Error: f.text, RetryAfterMs: f.afterMs})
 }
 
 // mayBegin reports whether the member may take batches now.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -212,6 +213,9 @@ func (s *stream) acknowledge(ack *api.RunAck) {
 	case len(s.run.sent) > 0 && ack.Kind == api.RunAck_FAILED:
 		failed, isReplay := s.run.sent[0], s.run.kind != api.Run_EVENTS
 		s.release()
+		if !isReplay { // Earlier failures may have been lost with a writer.
+			s.Failures = max(s.Failures, min(ack.Count, math.MaxInt32))
+		}
 		s.fail(failed, isReplay, ack.Error, ack.RetryAfterMs)
 	case len(s.run.sent) == 0 || ack.Kind != api.RunAck_HANDLED:
 		s.returned = len(s.run.sent) > 0 && !s.run.recalled && ack.Count == 0

@@ -158,3 +158,22 @@ func TestRetriesWriteNothingToDisksThatAreNearlyFull(t *testing.T) {
 	})
 	s.AwaitConsumed(s.group)
 }
+
+func TestAFailureThatANewWriterLacksIsCountedWithTheNext(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	var began []time.Duration
+	k := s.members[0]
+	k.RetryAfter = time.Millisecond
+	k.Handle = func(b *clientcore.Batch) (time.Duration, int) {
+		s.expect(int(b.Failures) == len(began), "try %d came with %d failures", len(began)+1, b.Failures)
+		if began = append(began, s.Now()); len(began) < 3 {
+			return time.Millisecond, 0
+		}
+		return 2 * time.Second, 0
+	}
+	s.producer.Append(job(0), "bad")
+	s.RunUntil(time.Second, func() bool { return len(began) == 3 })
+	s.Writer(0).Crash() // It has saved only the first failure.
+	k.RetryAfter = 5 * time.Second
+	s.RunUntil(8*time.Second, func() bool { return len(began) == 4 })
+}
