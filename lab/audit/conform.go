@@ -145,7 +145,14 @@ func runSuite(ctx context.Context, rec *recorder, binary, older, dir string, dri
 	stopLoad()
 	s.work.Wait()
 	_, readErr := s.readBack()
-	return errors.Join(err, readErr, readers.catchUp(ctx))
+	if err = errors.Join(err, readErr, readers.catchUp(ctx)); err != nil || s.upgrades {
+		return err
+	}
+	kinds := map[string]joinFunc{"grpc": joinByGRPC(local.Addrs()[0], token, trust()), "command": joinByCommand(installed, env)}
+	for _, d := range s.drivers {
+		kinds[d.name] = d.joinCase
+	}
+	return checkGroupCases(ctx, reader, kinds)
 }
 
 func (s *suite) injectFaults(ctx context.Context) error {
