@@ -36,6 +36,7 @@ var groupCases = map[string]func(*groupCase){
 		c.retryParked()
 		c.expect("bad")
 		c.fail(time.Hour)
+		c.outlastUsualPause()
 		c.step(func() error { return errOf(c.admin.DiscardParked(c.ctx, c.name, client.ParkedFilter{})) })
 		c.append("next")
 		for c.take() == "bad" { // A new writer may have sent it again before it was discarded.
@@ -48,8 +49,8 @@ var groupCases = map[string]func(*groupCase){
 		c.expect("bad")
 		c.fail(time.Hour)
 		c.await("the failure", func(g client.GroupStatus) bool { return g.Lag.FailingStreams == 1 })
+		c.outlastUsualPause()
 		c.leave()
-		c.step(func() error { time.Sleep(time.Second); return nil }) // The usual pause is over by then.
 		c.await("a retry that is not due", func(g client.GroupStatus) bool { return g.Lag.FailingStreams == 1 && g.Lag.WaitingStreams == 0 })
 	},
 	"finished-work-stays-finished": func(c *groupCase) {
@@ -114,6 +115,8 @@ func (c *groupCase) expect(event string) {
 
 func (c *groupCase) acknowledge()             { c.step(func() error { return c.member.acknowledge() }) }
 func (c *groupCase) fail(delay time.Duration) { c.step(func() error { return c.member.fail(delay) }) }
+
+func (c *groupCase) outlastUsualPause() { sleep(c.ctx, time.Second) }
 
 func (c *groupCase) leave() {
 	if c.member != nil {
