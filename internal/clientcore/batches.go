@@ -41,17 +41,19 @@ type failure struct {
 	before  uint32
 	text    string
 	afterMs uint32
+	// delayEnds is 0 unless it asked for a delay. The member remembers it for so long, since a shard without room may not have saved it.
+	delayEnds time.Duration
 }
 
 // failureOf describes that of a batch's event at an index.
-func failureOf(b *Batch, index int, why error) *failure {
+func failureOf(b *Batch, index int, why error, now time.Duration) *failure {
 	f := &failure{offset: b.Entries[index].Offset, text: api.FailureText(why.Error())}
 	if index == 0 {
 		f.before = b.Failures
 	}
 	if retry, ok := errors.AsType[*RetryError](why); ok {
 		after := min(max(retry.After, 1), api.MaxRetryAfter)
-		f.afterMs = uint32((after-1)/time.Millisecond + 1)
+		f.afterMs, f.delayEnds = uint32((after-1)/time.Millisecond+1), now+after
 	}
 	return f
 }
@@ -149,7 +151,7 @@ func (m *Member) Done(b *Batch, n int, why error) {
 	st.noteHandled(b.Kind, b.Entries[:n])
 	failed := why != nil && len(rest) > 0
 	if failed {
-		*st.lastFailure(b.Kind) = failureOf(b, n, why)
+		*st.lastFailure(b.Kind) = failureOf(b, n, why, m.s.world.Now())
 	}
 	if r != nil && st.run == r {
 		switch {

@@ -52,14 +52,17 @@ func (t *seat) recap(pick func(*memberStream) bool) {
 
 // forgetIdleStreams drops those that have nothing to remember, and asks the writers about the others.
 func (m *Member) forgetIdleStreams() {
+	now := m.s.world.Now()
 	maps.DeleteFunc(m.streams, func(_ string, st *memberStream) bool {
 		if st.idle++; st.busy || len(st.queue) > 0 {
 			st.idle = 0
 		}
-		return st.idle > idleSweeps && !st.awaitsCommit()
+		return st.idle > idleSweeps && !st.awaitsCommit() && (st.failure == nil || now >= st.failure.delayEnds)
 	})
 	for _, t := range m.seats {
-		t.askAbout(func(st *memberStream) bool { return st.idle >= idleSweeps && st.confirms })
+		t.askAbout(func(st *memberStream) bool {
+			return st.idle == idleSweeps && st.confirms || st.idle > idleSweeps && st.awaitsCommit()
+		})
 	}
 }
 

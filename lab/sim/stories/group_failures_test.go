@@ -177,3 +177,17 @@ func TestAFailureThatANewWriterLacksIsCountedWithTheNext(t *testing.T) {
 	k.RetryAfter = 5 * time.Second
 	s.RunUntil(8*time.Second, func() bool { return len(began) == 4 })
 }
+
+func TestADelayThatAFullDiskHasNotSavedOutlivesItsWriter(t *testing.T) {
+	s := beginFailures(t, sim.Config{}, 0)
+	s.offer("bad", 3*time.Second)
+	for _, n := range s.Nodes {
+		n.FillDisk()
+	}
+	s.k.RetryAfter = time.Minute
+	s.Run(30 * time.Second)
+	s.expectTries("bad", 2)
+	s.Writer(0).Crash()
+	s.Run(25 * time.Second)
+	s.expectTries("bad", 2)
+}
