@@ -6,7 +6,7 @@
 
 **Cause.** A batch has up to 100 events, and the packages reported it only after its last handler.
 
-**Fix.** Once a batch has been worked on for 100 ms, the member begins no more of it. It reports what is handled, and gives the rest back as `interrupted`, which the node sends again. Batches of one event were not chosen, since a stream would then take a round trip for each event.
+**Fix.** Once a batch has been worked on for 100 ms, or in hand for that and a slow loop's lag, the member begins no more of it. It reports what is handled, and gives the rest back as `interrupted`, which the node sends again. Batches of one event were not chosen, since a stream would then take a round trip for each event.
 
 **Cost.** A round trip for each 100 ms of a stream's work, and the events that are given back cross the network again. Quick events that are followed in their batch by a long one, under 100 ms of work in all, are reported only when that ends.
 

@@ -134,6 +134,8 @@ func TestPackages(t *testing.T) {
 				"slow renewals": checkSlowRenewals, "renewals beside a dead shard": checkRenewalsBesideADeadShard, "twin": checkTwin,
 				"twin beside a dead address": checkTwinBesideADeadAddress, "slow loop": checkSlowLoop,
 				"standby": checkStandby, "balancer that is not passed": checkBalancerIsNotPassed,
+				"slow dial": checkSlowDial, "watches on a slow link": checkWatchesOnASlowLink,
+				"member on a slow link": checkMemberOnASlowLink, "lease of a revoked token": checkLeaseEndsWithItsToken,
 			} {
 				t.Run(l.name+"/"+name, func(t *testing.T) {
 					t.Parallel()
@@ -146,6 +148,7 @@ func TestPackages(t *testing.T) {
 			})
 		}
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
+		t.Run("node/thread without the given node", func(t *testing.T) { checkKeeperKnowsTheMembers(t, languages[0], dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
 		t.Run("node/watch beside an upload", func(t *testing.T) { checkWatchBesideAnUpload(t, dirs["node"]) })
 		t.Run("workers from git", func(t *testing.T) {

@@ -17,6 +17,9 @@ import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, StartingLine, Tim
 /** The silence that a node is allowed. It doubles after each lap in which no node would do. */
 const SHORTEST_SILENCE = 400;
 const LONGEST_SILENCE = 1600;
+/** A dial with TLS takes three round trips. If so many have each met only silence, every third gets so long. */
+const UNHEARD_DIALS = 9;
+const LONGEST_DIAL = 6400;
 /** A node that has kept the client for this long ends a series of failures. */
 const SETTLED_AFTER = 10_000;
 /** How long a node keeps a caller that waits for a shard beyond its reach. */
@@ -73,11 +76,15 @@ export class Cluster {
   #members = 0;
   readonly starting = new StartingLine();
   readonly timeSlice = new TimeSlice();
+  readonly handlersSlice = new TimeSlice();
   /** Ends the present visit. */
   #leave?: (why: string, graceMs: number) => void;
   /** Set from `leave` until the client has left. */
   #isInvited = false;
   #leftAt = -Infinity;
+  /** How many nodes in a row have been silent from the dial on, and whether the last to answer was that far away. */
+  #unheard = 0;
+  #isFar = false;
   readonly #changed = new Condition();
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
@@ -164,7 +171,10 @@ export class Cluster {
       this.#leftAt = now();
       if (!this.closed.aborted) this.names.refresh(this.addr);
       this.producer.detach(why);
-      if (why.code === "UNAUTHENTICATED") this.producer.expire(Infinity, () => why);
+      if (why.code === "UNAUTHENTICATED") {
+        this.producer.expire(Infinity, () => why);
+        this.renewals.endAll(why); // Without a node, no renewal is sent that could learn of it.
+      }
       if (now() - began >= SETTLED_AFTER) {
         [silence, failures] = [SHORTEST_SILENCE, 0];
         continue;
@@ -214,11 +224,19 @@ export class Cluster {
     };
     const unhook = onAbort([this.closed], () => leave("was left, since the client is closed"));
     // It runs from the dial on, since a frozen node's kernel still accepts connections.
-    let watchdog = new Watchdog(silence, () => leave("is silent"));
-    const settling = setTimeout(() => {
+    const began = now();
+    const mayBeFar = this.#isFar || (this.#unheard >= UNHEARD_DIALS && this.#unheard % 3 === 0);
+    let isSilent = false;
+    const silent = () => {
+      isSilent = true;
+      leave("is silent");
+    };
+    let watchdog = new Watchdog(mayBeFar ? LONGEST_DIAL : silence, silent);
+    const allowSilence = (ms: number) => {
       watchdog.stop();
-      watchdog = new Watchdog(SHORTEST_SILENCE, () => leave("is silent"));
-    }, SETTLED_AFTER);
+      watchdog = new Watchdog(ms, silent);
+    };
+    const settling = setTimeout(allowSilence, SETTLED_AFTER, SHORTEST_SILENCE);
 
     let received = connection.received;
     const metering = setInterval(() => {
@@ -231,6 +249,11 @@ export class Cluster {
     const receive = (message: Outcomes) => {
       // The later history would never get what it acknowledges.
       if (history !== historyIn(this.config.metadata)) return leave("is in an earlier history than another node");
+      if (!connection.hasPulse) {
+        connection.hasPulse = true;
+        this.#isFar = now() - began > this.allow(this.#isFar ? SHORTEST_SILENCE : LONGEST_SILENCE);
+        if (mayBeFar) allowSilence(silence);
+      }
       watchdog.heard();
       if (message.unixMs) {
         clock.hear(message.unixMs);
@@ -259,6 +282,7 @@ export class Cluster {
     watchdog.stop();
     clearTimeout(settling);
     clearInterval(metering);
+    this.#unheard = isSilent && !connection.hasPulse ? this.#unheard + 1 : 0;
     this.#move(undefined, this.names.explain(why));
     if (grace > 0) connection.retire(why.message, grace);
     else connection.close(why.message);

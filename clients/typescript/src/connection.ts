@@ -90,6 +90,8 @@ function afterReading(cancel: () => void): void {
 export class Connection {
   /** What the node calls itself, once it has said. */
   name = "";
+  /** Set for the client's own connection, which is closed when its node falls silent. */
+  hasPulse = false;
   readonly #sockets: Sockets;
   readonly #client: Client;
   /** Each call, and whether it is a write. */
@@ -203,6 +205,11 @@ export class Connection {
     this.#checkOpen();
     this.#overflow ??= new Connection(this.addr, this.config, true);
     for await (const event of this.#overflow.stream(call, Infinity, signal)) yield [event];
+  }
+
+  /** See `Feeds.isBehind`. Without a pulse, a late answer could as well mean a frozen node. */
+  async areWatchesBehind(promptMs: number): Promise<boolean> {
+    return this.hasPulse && this.#feeds !== undefined && (await this.#feeds.isBehind(promptMs));
   }
 
   /** Opens an AppendPipeline. */

@@ -8,7 +8,7 @@ import {
   type WatchManyRequest_Change as Change,
   type WatchManyResponse,
   type WatchManyResponse_Part as Part,
-  type WatchRequest,
+  WatchRequest,
 } from "./generated/tideline.js";
 import { now, onAbort } from "./waiting.js";
 
@@ -17,6 +17,9 @@ const FIRST_WINDOW = 64 << 10;
 const LARGEST_WINDOW = 2 << 20;
 /** A node's limit on a message. */
 const MESSAGE_CHANGES = 100;
+/** A call is behind if an answer comes in a message of this cost. One whose answer takes so long is dead. */
+const FULL_MESSAGE = 512 << 10;
+const LATEST_ANSWER = 60_000;
 
 /** What has come for one watch, and has yet to be read. */
 class Feed {
@@ -59,6 +62,9 @@ export class Feeds {
   readonly #feeds = new Map<bigint, Feed>();
   readonly #changes: Change[] = [];
   #lastId = 0n;
+  /** The question whether the call is behind, while it is open. */
+  #probe?: { id: bigint; answer: (isFull?: boolean) => void };
+  #verdict = Promise.resolve(false);
 
   constructor(call: ClientDuplexStream<Buffer, WatchManyResponse>, explain: (error: ServiceError) => Error) {
     this.#call = call;
@@ -98,9 +104,30 @@ export class Feeds {
     }
   }
 
+  /**
+   * On a slow link, a watch is silent while others' events are ahead of its own. To call again would add to those.
+   * A watch of nothing is refused at once, and that answer takes the same way. So this sees whether it is prompt.
+   */
+  isBehind(promptMs: number): Promise<boolean> {
+    if (this.error) return Promise.resolve(false);
+    if (this.#probe) return this.#verdict;
+    const [id, asked] = [++this.#lastId, now()];
+    this.#change({ id, start: WatchRequest.create(), credit: 1, stop: false });
+    return (this.#verdict = new Promise((resolve) => {
+      const answer = (isFull?: boolean) => {
+        clearTimeout(timer);
+        this.#probe = undefined;
+        resolve(isFull !== undefined && (isFull || now() - asked > promptMs));
+      };
+      const timer = setTimeout(answer, LATEST_ANSWER);
+      this.#probe = { id, answer };
+    }));
+  }
+
   /** Ends every watch, once it has read what has come. */
   end(why: Error): void {
     this.error ??= why;
+    this.#probe?.answer();
     for (const feed of this.#feeds.values()) feed.end(this.error);
   }
 
@@ -117,6 +144,8 @@ export class Feeds {
 
   #receive({ parts }: WatchManyResponse): void {
     for (const part of parts) {
+      if (part.id === this.#probe?.id)
+        this.#probe.answer(parts.reduce((sum, { cost }) => sum + cost, 0) >= FULL_MESSAGE);
       const feed = this.#feeds.get(part.id);
       if (!feed || feed.error) continue;
       if (part.events.length > 0) feed.parts.push(part);

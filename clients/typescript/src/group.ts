@@ -16,7 +16,7 @@ import { mayResume } from "./watch.js";
 
 /** How long a node has to take a new member in. */
 const JOIN_TIMEOUT = 10_000;
-/** A batch that has been in hand for so long is given back after its present event, since only that reports its progress. */
+/** A batch that has been worked on for so long is given back after its present event, since only that reports its progress. */
 const LONGEST_UNREPORTED = 100;
 /** The least time that a node has to answer a member which could go on at another. */
 const LEAST_PATIENCE = 250;
@@ -359,17 +359,18 @@ class Member {
     this.#running++;
     this.#receipts.take(batch);
     try {
-      let reportBy = Infinity;
+      let [worked, reportBy] = [0, Infinity];
       for (const event of events) {
         // Handlers that block would otherwise add up in one turn of the event loop.
-        for (let slice; now() < reportBy && (slice = this.cluster.timeSlice.check());) await slice;
+        for (let slice; now() < reportBy && (slice = this.cluster.handlersSlice.check());) await slice;
         if (!this.#mayWork() || this.#taking.signal.aborted || now() >= reportBy) break;
-        if (rest.handled === 0) reportBy = now() + LONGEST_UNREPORTED;
+        const began = now();
         const failed = rest.handled === 0 ? failures : 0;
         const signals = { signal: this.#work.signal, draining: this.#draining.signal };
         if (event.type === "RESYNC") await (this.options.onResync ?? warn)(event);
         else await this.handler(event, { ...signals, wasParked, failures: failed, attempt: failed + 1 });
-        rest.handled++;
+        if (rest.handled++ === 0) reportBy = began + this.cluster.allow(LONGEST_UNREPORTED);
+        if ((worked += now() - began) >= LONGEST_UNREPORTED) break;
         await setImmediate(); // A handler that never waits must not keep the acknowledgements from going out.
       }
     } catch (error) {

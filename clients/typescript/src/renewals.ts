@@ -96,8 +96,12 @@ export class Renewals {
     this.#schedule(lease, lease.renewed, lease.ttlMs / 3);
     if (this.#running) return;
     this.#running = true;
-    closed.addEventListener("abort", () => this.#leases.forEach((each) => each.end(closed.reason)));
+    closed.addEventListener("abort", () => this.endAll(closed.reason));
     this.#run().catch(() => undefined); // It throws once the client is closed.
+  }
+
+  endAll(why: unknown): void {
+    for (const lease of this.#leases) lease.end(why);
   }
 
   remove(lease: Renewal): void {

@@ -61,7 +61,7 @@ export function pause(ms: number, ...signals: (AbortSignal | undefined)[]): Prom
 }
 
 /**
- * Bounds how long a client's watches and handlers go on with events that have come already, in one turn of the event loop.
+ * Bounds how long a client's watches, or its handlers, go on with events that have come already, in one turn of the event loop.
  * Readers that never wait would otherwise keep the loop from all else until their buffers were empty.
  */
 export class TimeSlice {

@@ -8,6 +8,8 @@ import { now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 /** A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches. */
 const SHORTEST_SILENCE = 5000;
 const LONGEST_SILENCE = 40_000;
+/** A call whose answer takes longer is behind, and its watches' silence says nothing of the node. */
+const PROMPT_ANSWER = 1000;
 /** The bound that `asOfMs` gives loosens by 0.6 s in this long, so a watch that uses it then calls again. */
 const LONGEST_DATED_CALL = 600_000;
 
@@ -81,7 +83,16 @@ async function* follow(
     const unhook = onAbort([signal, cluster.closed], (why) => call.abort(why));
     const silent = new TidelineError("UNAVAILABLE", "the watch is silent");
     const silence = Math.min(SHORTEST_SILENCE * 2 ** silences, LONGEST_SILENCE);
-    const watchdog = new Watchdog(silence, () => call.abort(silent));
+    let heard = 0;
+    const watchdog = new Watchdog(silence, () => {
+      const before = heard;
+      watchdog.suspend();
+      void connection.areWatchesBehind(cluster.allow(PROMPT_ANSWER)).then((isBehind) => {
+        if (heard !== before) return;
+        if (isBehind) watchdog.heard();
+        else call.abort(silent);
+      });
+    });
     call.signal.addEventListener("abort", () => watchdog.stop()); // The caller may never ask for another event.
     let hasMoved: boolean;
     try {
@@ -91,6 +102,7 @@ async function* follow(
       const dated = { ...request, after, pages: true, waiting: true, ...cluster.date(asked) };
       for await (const part of connection.watch(dated, call.signal)) {
         watchdog.heard();
+        heard++;
         if (detour) detour.heard = now();
         const events = wholeEvents(part, pages);
         if (events.length === 0) continue;

@@ -36,6 +36,11 @@ from .tideline_pb2 import (
 
 # The silence that a node is allowed. It doubles after each lap in which no node would do.
 SHORTEST_SILENCE, LONGEST_SILENCE = 0.4, 1.6
+# A dial with TLS takes three round trips. If so many have each met only silence, every third gets so long.
+UNHEARD_DIALS, LONGEST_DIAL = 9, 6.4
+# On a slow link the pulse waits behind watches' large events, and gRPC doesn't say that bytes are coming. So once this
+# many nodes in a row have soon fallen silent beside watches, those get a connection of their own.
+CLOGGED_VISITS = 3
 # Pulses that are read so much later than their call's first are dropped, or they would hide a node's silence.
 STALE_PULSE = 1
 # A node that has kept the client for this long ends a series of failures.
@@ -113,8 +118,11 @@ class Cluster:
         # Set from `leave` until the client has left.
         self._is_invited = False
         self._left_at = -math.inf
+        # How many nodes in a row have been silent from the dial on, and whether the last to answer was that far away.
+        self._unheard, self._is_far = 0, False
+        self._clogged = 0
         self.starting = StartingLine()
-        self.time_slice = TimeSlice()
+        self.time_slice, self.handlers_slice = TimeSlice(), TimeSlice()
         self.pace = Pace()
         self._changed = asyncio.Event()
         self._connections: set[Connection] = set()
@@ -146,10 +154,10 @@ class Cluster:
         """Starts a deregistration that goes on without its caller."""
         return _track(work, self._farewells)
 
-    def dial(self, addr: Address) -> Connection:
+    def dial(self, addr: Address, narrow: bool = False) -> Connection:
         if self.closed:
             raise closed_error()
-        connection = Connection(addr, self.config, self.pace, self._forget)
+        connection = Connection(addr, self.config, self.pace, self._forget, narrow)
         self._connections.add(connection)
         return connection
 
@@ -273,21 +281,27 @@ class Cluster:
 
     async def _visit(self, node: Connection, silence: float) -> None:
         """Uses a node for as long as it is good."""
-        clock = NodeClock()
+        clock, began = NodeClock(), monotonic()
+        node.keeps_watches_apart = self._clogged >= CLOGGED_VISITS
         # It runs from the dial on, since a frozen node's kernel still accepts connections.
-        watchdog = Watchdog(silence, lambda: node.close(f"{node.addr} is silent"))
+        may_be_far = self._is_far or (self._unheard >= UNHEARD_DIALS and self._unheard % 3 == 0)
+        watchdog = Watchdog(LONGEST_DIAL if may_be_far else silence, lambda: node.close(f"{node.addr} is silent"))
         with contextlib.closing(watchdog), node.pipeline() as call:
             sending = self.spawn(self._send(node, call))
             sending.add_done_callback(self._halt_if_cancelled)
             listening = self.spawn(self._listen(node, watchdog, clock))
             try:
-                await self._receive(node, call, watchdog, clock)
+                await self._receive(node, call, watchdog, clock, silence)
             except TidelineError as error:
                 why = error
             listening.cancel()
             if not sending.cancelling():
                 sending.remove_done_callback(self._halt_if_cancelled)
             sending.cancel()
+        self._unheard = self._unheard + 1 if watchdog.fired and not self.node else 0
+        if self.node and not node.keeps_watches_apart:
+            is_clogged = watchdog.fired and node.has_watched and monotonic() - began < SETTLED_AFTER
+            self._clogged = self._clogged + 1 if is_clogged else 0
         self._move(None, self.names.explain(why))
         if node.is_open:
             node.close(why.message)
@@ -330,11 +344,14 @@ class Cluster:
             clock.hear(message.unix_ms)
             self._clock = clock
 
-    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog, clock: NodeClock) -> None:
-        named = self.config.history
+    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog, clock: NodeClock, silence: float) -> None:
+        named, began = self.config.history, monotonic()
         while True:
             message = await node.read(call)
             if node.history is None:
+                took = monotonic() - began - 2 * self.pace.lag
+                self._is_far = took > (SHORTEST_SILENCE if self._is_far else LONGEST_SILENCE)
+                watchdog.limit, node.has_pulse = silence, True
                 node.history = await node.note_history(call) or named
             self._hear(node, message, watchdog, clock)
             node.name = message.node or node.name

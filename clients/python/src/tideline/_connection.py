@@ -39,6 +39,9 @@ _OPTIONS = {
     "grpc.max_metadata_size": 1 << 20,
 }
 
+# The node may send only so far ahead. An answer would otherwise wait behind megabytes of batches on a slow link.
+_NARROW = {"grpc.http2.bdp_probe": 0, "grpc.http2.lookahead_bytes": 64 << 10}
+
 
 @functools.cache
 def describe(method: str) -> tuple[str, Any, Any]:
@@ -48,10 +51,11 @@ def describe(method: str) -> tuple[str, Any, Any]:
     return f"/{SERVICE.full_name}/{method}", request.SerializeToString, response.FromString
 
 
-def channel_for(interface: Any, addr: Address, config: Config) -> Any:
+def channel_for(interface: Any, addr: Address, config: Config, narrow: bool = False) -> Any:
     """Dials with `grpc` or `grpc.aio`."""
     target = f"{'ipv6' if ':' in addr.ip else 'ipv4'}:{quote(addr.target, safe='[]:')}"
     options = [*_OPTIONS.items(), ("grpc.default_authority", addr.given)]  # TLS checks the authority's host.
+    options += _NARROW.items() if narrow else ()
     if config.tls:
         return interface.secure_channel(target, config.tls.credentials(), options)
     return interface.insecure_channel(target, options)
@@ -60,13 +64,22 @@ def channel_for(interface: Any, addr: Address, config: Config) -> Any:
 class Connection:
     """One connection to one node. It repeats nothing, and fails only with TidelineError."""
 
-    def __init__(self, addr: Address, config: Config, pace: Pace, on_close: Callable[["Connection"], None]) -> None:
+    def __init__(
+        self, addr: Address, config: Config, pace: Pace, on_close: Callable[["Connection"], None], narrow: bool
+    ) -> None:
         self.addr = addr
         # What the node calls itself, once it has said.
         self.name = ""
         # The one in which its appends are stored, once its pipeline has answered.
         self.history: str | None = None
+        # Set for the client's own connection, which is closed when its node falls silent.
+        self.has_pulse = False
+        # Set if watches are to have a channel of their own.
+        self.keeps_watches_apart = False
+        self._apart: grpc.aio.Channel | None = None
+        self.pace = pace
         self._config = config
+        self._narrow = narrow
         self.channel = self._dial()
         self.hurry = Poller(pace).hurry
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
@@ -80,7 +93,7 @@ class Connection:
         self._closing = self._gone = False
 
     def _dial(self) -> grpc.aio.Channel:
-        return channel_for(grpc.aio, self.addr, self._config)
+        return channel_for(grpc.aio, self.addr, self._config, self._narrow)
 
     @contextlib.contextmanager
     def _uncrowded_channel(self) -> Iterator[grpc.aio.Channel]:
@@ -192,8 +205,16 @@ class Connection:
         """Whether the node is of release 0.4.0."""
         return bool(self._feeds and self._feeds.error and self._feeds.error.code == "UNIMPLEMENTED")
 
-    def duplex(self, method: str) -> contextlib.AbstractContextManager[Any]:
-        return self._call(self.channel.stream_stream, method)
+    def watch_pipeline(self) -> contextlib.AbstractContextManager[Any]:
+        self.check_open()
+        if self.keeps_watches_apart and not self._apart:
+            self._apart = self._dial()
+            self.channels[self._apart] = CROWDED_AT
+        return self._call((self._apart or self.channel).stream_stream, "WatchPipeline")
+
+    @property
+    def has_watched(self) -> bool:
+        return self._feeds is not None
 
     def pipeline(self) -> contextlib.AbstractContextManager[Any]:
         """A call for appends. It has no pulse, behind which a busy event loop would never get to the outcomes."""
@@ -201,7 +222,7 @@ class Connection:
 
     def pulse(self) -> contextlib.AbstractContextManager[Any]:
         """A call that has nothing but the node's pulse."""
-        return self.duplex("RenewPipeline")
+        return self._call(self.channel.stream_stream, "RenewPipeline")
 
     async def read(self, call: Any, watchdog: Watchdog | None = None) -> Any:
         if (answer := await self.result(self.hurry(call.read()), watchdog)) is grpc.aio.EOF:

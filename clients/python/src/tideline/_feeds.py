@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from time import monotonic
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 FIRST_WINDOW, LARGEST_WINDOW = 64 << 10, 4 << 20
 # A node's limit on a message.
 MESSAGE_CHANGES = 100
+# A call is behind if an answer takes so long, or comes in a message of this cost. One that takes longer still is dead.
+PROMPT_ANSWER, FULL_MESSAGE, LATEST_ANSWER = 1, 512 << 10, 60
 
 
 class _Feed:
@@ -64,6 +66,9 @@ class Feeds:
         self._ids = itertools.count(1)
         self._changes: list[WatchManyRequest.Change] = []
         self._changed = asyncio.Event()
+        # The id and time of the question whether the call is behind, and those who have asked it.
+        self._probe, self._probed = 0, 0.0
+        self._askers: list[Callable[[bool], None]] = []
         self._task = asyncio.create_task(self._run())
         self._task.add_done_callback(lambda _: self._end(TidelineError("UNAVAILABLE", "the call was cancelled")))
 
@@ -72,7 +77,25 @@ class Feeds:
         feed, number = _Feed(), next(self._ids)
         self._feeds[number] = feed
         self._change(id=number, start=request, credit=FIRST_WINDOW)
-        watchdog = Watchdog(silence, lambda: feed.end(SilenceError("UNAVAILABLE", f"{self._node.addr} is silent")))
+        doubted = False
+
+        def doubt() -> None:
+            nonlocal doubted
+            if not self._node.has_pulse or (doubted and monotonic() - self._probed > LATEST_ANSWER):
+                feed.end(SilenceError("UNAVAILABLE", f"{self._node.addr} is silent"))
+            elif not doubted:
+                doubted = True
+                self._ask_if_behind(judge)
+
+        def judge(is_behind: bool) -> None:
+            nonlocal doubted
+            if doubted and not feed.parts:
+                watchdog.heard()
+                if not is_behind:
+                    feed.end(SilenceError("UNAVAILABLE", f"{self._node.addr} is silent"))
+            doubted = False
+
+        watchdog = Watchdog(silence, doubt)
         try:
             while True:
                 while not feed.parts:
@@ -82,6 +105,7 @@ class Feeds:
                     await feed.changed.wait()
                 self._node.check_open()
                 events, cost = feed.parts.popleft()
+                doubted = False
                 watchdog.suspend()
                 yield events
                 watchdog.heard()
@@ -92,13 +116,23 @@ class Feeds:
             del self._feeds[number]
             self._change(id=number, stop=True)
 
+    def _ask_if_behind(self, tell: Callable[[bool], None]) -> None:
+        """On a slow link, a watch is silent while others' events are ahead of its own. A new call would add to those.
+
+        A watch of nothing is refused at once, and that answer takes the same way.
+        """
+        if not self._askers:
+            self._probe, self._probed = next(self._ids), monotonic()
+            self._change(id=self._probe, start=WatchRequest(), credit=1)
+        self._askers.append(tell)
+
     def _change(self, **fields: Any) -> None:
         self._changes.append(WatchManyRequest.Change(**fields))
         self._changed.set()
 
     async def _run(self) -> None:
         try:
-            with self._node.duplex("WatchPipeline") as call:
+            with self._node.watch_pipeline() as call:
                 sending = asyncio.create_task(self._send(call))
                 sending.add_done_callback(lambda _: sending.cancelling() and self._task.cancel())
                 try:
@@ -129,6 +163,12 @@ class Feeds:
                 feed.changed.set()
             if part.code:
                 feed.end(from_code(part.code, part.message))
+        if self._askers and any(part.id == self._probe for part in message.parts):
+            is_late = monotonic() - self._probed > PROMPT_ANSWER + 2 * self._node.pace.lag
+            is_behind = is_late or sum(part.cost for part in message.parts) >= FULL_MESSAGE
+            askers, self._askers = self._askers, []
+            for tell in askers:
+                tell(is_behind)
 
     def _end(self, why: TidelineError) -> None:
         self.error = self.error or why

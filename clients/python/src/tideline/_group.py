@@ -19,7 +19,7 @@ from ._waiting import pause, wait
 
 # How long a node has to take a new member in, and to let one go.
 JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 6
-# A batch that has been in hand for so long is given back after its present event, since only that reports its progress.
+# After so much work the rest of a batch is given back, since only that reports its progress.
 LONGEST_UNREPORTED = 0.1
 # A loop is slow if it lags by this share of the TTL, and by at least so long. A thread then helps to keep the lease.
 SLOW_SHARE, LEAST_SLOW = 1 / 30, 0.15
@@ -120,7 +120,7 @@ class _Member:
         # The client's connection when the last call was made.
         self._via = via
         # The call's own connection, which the member keeps when the client leaves a node. It is None between calls.
-        self._node: Connection | None = cluster.dial(via.addr)
+        self._node: Connection | None = cluster.dial(via.addr, narrow=True)
         self._receiver: _Receiver | None = None
         # What the call's node calls itself.
         self._node_name = ""
@@ -143,8 +143,6 @@ class _Member:
         # By stream, the offset of an event whose handler has ended by a cancellation that may have been its own doing.
         self._suspects: dict[str, int] = {}
         self._warned = False
-        # Gives handlers their turns in order, once they have used up a slice of time.
-        self._line = asyncio.Lock()
 
     async def run(self) -> TidelineError:
         """Returns why the member has ended, once no handler runs."""
@@ -248,7 +246,7 @@ class _Member:
         request.resume.member, request.resume.term = self.name, self._term
         self._via = cluster.node or self._via
         # A halted client looks for no node, and the member that it ends must still leave.
-        self._node = cluster.dial(cluster.addr_after(self._term) if cluster.halted else self._via.addr)
+        self._node = cluster.dial(cluster.addr_after(self._term) if cluster.halted else self._via.addr, narrow=True)
         self._call(request)
         deadline = monotonic() + seconds
         while self._node and not self._answered and not self._lost and monotonic() < deadline:
@@ -393,20 +391,23 @@ class _Member:
 
     async def _handle(self, batch: api.Batch, rest: api.AcknowledgeRequest.Failure) -> None:
         """Notes in `rest` how far it gets."""
-        stream, time_slice = batch.events[0].stream, self._cluster.time_slice
-        suspect, report_by, event = self._suspects.pop(stream, None), math.inf, batch.events[0]
+        stream, time_slice = batch.events[0].stream, self._cluster.handlers_slice
+        suspect, event = self._suspects.pop(stream, None), batch.events[0]
+        worked, report_by = 0.0, math.inf
         try:
-            while rest.handled < len(batch.events):
+            while rest.handled < len(batch.events) and worked < LONGEST_UNREPORTED:
                 if monotonic() > time_slice.end:  # Handlers that block would otherwise add up in one turn of the loop.
-                    await self._await_slice(report_by)
+                    await time_slice.await_share(report_by)
                 if not self._may_work() or self._draining.is_set() or monotonic() >= report_by:
                     return
                 event = batch.events[rest.handled]
                 event.attempt = 1 if rest.handled else batch.failures + 1  # An older node doesn't say.
-                if not rest.handled:
-                    report_by = monotonic() + LONGEST_UNREPORTED
+                began = monotonic()
                 with Exclusive(self._remaining, self._expire):
                     await (self._on_resync if event.type == api.Event.RESYNC else self._handler)(event)
+                worked += monotonic() - began
+                if not rest.handled:
+                    report_by = began + self._allow(LONGEST_UNREPORTED)
                 rest.handled += 1
                 await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.
         except SystemExit as error:
@@ -430,12 +431,6 @@ class _Member:
                 failed = suspect == event.offset
             if failed:
                 self._fail(stream, rest, error)
-
-    async def _await_slice(self, report_by: float) -> None:
-        """Waits in line, but not beyond the time by which finished events must be reported."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(report_by - monotonic() if report_by < math.inf else None), self._line:
-                await self._cluster.time_slice.await_next()
 
     def _fail(self, stream: str, rest: api.AcknowledgeRequest.Failure, error: BaseException) -> None:
         rest.interrupted, rest.error, rest.retry_after_ms = False, repr(error)[:1000], retry_after_ms(error)

@@ -82,7 +82,7 @@ class Pace:
 
 
 class TimeSlice:
-    """Bounds how long a client's watches and handlers go on with events that have come already, in one turn.
+    """Bounds how long a client's watches, or its handlers, go on with events that have come already, in one turn.
 
     Readers that never wait would otherwise keep the loop from all else until their buffers were empty.
     """
@@ -92,9 +92,28 @@ class TimeSlice:
     def __init__(self) -> None:
         self.end = 0.0
         self._is_new = False
+        # Those that wait for a share, in order.
+        self._line: dict[object, None] = {}
 
     async def await_next(self) -> None:
         await asyncio.sleep(0)
+        self._begin()
+
+    async def await_share(self, deadline: float) -> None:
+        """Waits in line until a slice has time left, but not beyond the deadline."""
+        if not self._line and not self._is_new:
+            return self._begin()
+        place = object()
+        self._line[place] = None
+        try:
+            while self.end < monotonic() < deadline:
+                await asyncio.sleep(0)
+                if next(iter(self._line)) is place and not self._is_new:
+                    return self._begin()
+        finally:
+            del self._line[place]
+
+    def _begin(self) -> None:
         if not self._is_new:
             self.end, self._is_new = monotonic() + self.SECONDS, True
             asyncio.get_running_loop().call_soon(setattr, self, "_is_new", False)
