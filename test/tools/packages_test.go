@@ -151,6 +151,7 @@ func TestPackages(t *testing.T) {
 		t.Run("node/thread without the given node", func(t *testing.T) { checkKeeperKnowsTheMembers(t, languages[0], dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
 		t.Run("node/watch beside an upload", func(t *testing.T) { checkWatchBesideAnUpload(t, dirs["node"]) })
+		t.Run("python/the manual's timer", func(t *testing.T) { checkManualsTimer(t, dirs["python"]) })
 		t.Run("workers from git", func(t *testing.T) {
 			checkWorkers(t, install(t, repo, func(l language) string { return l.fromGit }))
 		})

@@ -14,12 +14,12 @@ type admissionCheck func(*shard, *write) verdict
 
 // admission has the checks of a new write, in order. The first that doesn't admit it decides.
 // resources is the part that a refusal must pass too, since that is a record like any other.
-// eventChecks is the part that a timer's event must pass, which has no session.
+// eventChecks is the part that a timer's event must pass after checkTarget. That has no session.
 var admission, resources, eventChecks []admissionCheck
 
 func init() { // A check can handle its request again, so these can't be initializers.
 	resources = []admissionCheck{(*shard).checkBacklog, (*shard).checkDisks}
-	eventChecks = []admissionCheck{(*shard).checkTarget, (*shard).checkDisks, (*shard).checkLimit, (*shard).checkQuota}
+	eventChecks = []admissionCheck{(*shard).checkDisks, (*shard).checkLimit, (*shard).checkQuota}
 	admission = []admissionCheck{
 		(*shard).checkToken,
 		(*shard).checkLoss,
@@ -173,8 +173,9 @@ func (s *shard) checkToken(w *write) verdict {
 const WritesStopped = "`tideline archive finish` has stopped all writes, until `tideline archive resume`"
 
 // checkFinish lets only the registry go on while the archive is finished, since no restore has that. See shardmap/finish.go.
+// A write that only confirms changes nothing, and no member could join a group without one.
 func (s *shard) checkFinish(w *write) verdict {
-	if s.set.host.Map.Finish.RefusesWrites() && w.op.Machine != registry.Definition {
+	if s.set.host.Map.Finish.RefusesWrites() && w.op.Machine != registry.Definition && !w.confirms() {
 		return verdict{code: api.Code_FULL, message: WritesStopped, then: sayStopped}
 	}
 	return admitted

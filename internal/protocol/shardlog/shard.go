@@ -47,6 +47,8 @@ type Shard struct {
 	// awaitsBackground is set while the shard is in line to catch up. grant is set during its turn. See background.go.
 	awaitsBackground bool
 	grant            *flow.Grant
+	// fetching is the peer's checkpoint that the state waits for, or nil.
+	fetching *history.CheckpointFetch
 	// caughtUp is set once the App has been told that its state has reached the open epoch.
 	caughtUp  bool
 	freshness freshness
@@ -54,7 +56,9 @@ type Shard struct {
 	writer *writer
 
 	recovery *recovery
-	handover handover
+	// survivors has the answers to the open epoch's seal of members that are not its replicas. See survivors.go.
+	survivors []Reply
+	handover  handover
 	// agreement is a follower's part in a takeover, and granted is the latest grant that it has been sent.
 	agreement agreement
 	granted   peer.Grant
@@ -128,6 +132,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.require(next.Epoch > s.segment.Epoch, "epochs only rise")
 	s.seal(s.segment.Epoch)
 	s.endChange(next)
+	s.survivors = nil
 	// A claim from a closed epoch must not release anyone who is waiting.
 	s.freshness.claim = claim{}
 	s.keepClosedRecords()
