@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -22,6 +23,10 @@ type setting struct {
 // Once a listing no longer has it, the stream must have just the events that the answers allow.
 func (s *suite) useTimer(d *driver) {
 	stream := fmt.Sprint(ownPrefix, "timers/", s.newID())
+	var watch reply
+	if oneIn(10) {
+		watch = d.call(command{Do: "watch", Name: stream})
+	}
 	settings := []*setting{s.setTimer(d, stream)}
 	if oneIn(3) {
 		settings = append(settings, s.setTimer(d, stream))
@@ -49,6 +54,26 @@ func (s *suite) useTimer(d *driver) {
 	}
 	s.expect(cancelled.Held && times == 0 || !cancelled.Held && times == 1, d, "T1", "the timer of %s has %d events, and cancelled is %v", stream, times, cancelled.Held)
 	d.noteWork(workTimer, last.Sent)
+	if watch.ID != 0 && watch.Error == "" && len(events) > 0 {
+		s.expectFirstEvent(d, watch, events[0])
+	}
+}
+
+// expectFirstEvent reads a watch that was made without a cursor, before its client's first write to the stream.
+func (s *suite) expectFirstEvent(d *driver, watch reply, first replyEvent) {
+	ctx, cancel := context.WithTimeout(context.Background(), settleLimit)
+	defer cancel()
+	for {
+		r := d.begin(command{Do: "next", Of: watch.ID})(ctx)
+		if r.Error != "" { // An outage may keep a watch from beginning.
+			s.expect(ctx.Err() == nil, d, "T3", "a watch of %s has missed the event of its client's later timer", first.Stream)
+			return
+		}
+		if r.Events[0].Type != "PROGRESS" {
+			s.expect(r.Events[0] == first, d, "T3", "a watch of %s began with %+v, and the stream with %+v", first.Stream, r.Events[0], first)
+			return
+		}
+	}
 }
 
 // workTimer is the kind of work that useTimer does.

@@ -124,6 +124,7 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/awkward node", func(t *testing.T) { checkAwkwardNode(t, l, dirs[l.name]) })
 			t.Run(l.name+"/early member", func(t *testing.T) { checkMemberThatStartsInAnOutage(t, l, dirs[l.name]) })
 			t.Run(l.name+"/long tasks", func(t *testing.T) { checkLongTasks(t, l, dirs[l.name]) })
+			t.Run(l.name+"/churn", func(t *testing.T) { checkChurn(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new cluster", func(t *testing.T) { checkNewClusterIsLeftAlone(t, l, dirs[l.name]) })
 			t.Run(l.name+"/superseded nodes", func(t *testing.T) { checkSupersededNodesAreShunned(t, l, dirs[l.name]) })
 			t.Run(l.name+"/later history", func(t *testing.T) { checkAnyAnswerTellsOfALaterHistory(t, l, dirs[l.name]) })

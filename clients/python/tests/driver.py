@@ -39,7 +39,7 @@ class Driver:
         page = await self.client.read(name, after=after)
         return {"events": [plain(event) for event in page.events], "cursor": page.cursor}
 
-    async def watch(self, id, name, after):
+    async def watch(self, id, name, after=""):
         self.made[id] = self.client.watch(name, after=after)
 
     async def next(self, id, of):

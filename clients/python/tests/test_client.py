@@ -32,6 +32,7 @@ from tideline._cluster import Cluster
 from tideline._connection import Connection
 from tideline._errors import SilenceError, from_code
 from tideline._producer import Producer
+from tideline._receipts import Receipts
 from tideline._threaded import ThreadedConnection
 
 BRIEF_MEMBER = """import asyncio, sys, tideline
@@ -1221,6 +1222,21 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0.05)
         self.assertLessEqual(max(in_hand), 2)
         self.assertFalse(member.done())
+
+    def test_a_resume_has_each_streams_last_progress_and_the_failure_after_it(self):
+        receipts = Receipts(32)
+
+        def resume_after(id, handled, **outcome):
+            receipts.take(api.Batch(id=id, receipt=b"%d" % id, events=[Event(stream="s")]))
+            receipts.finish(api.AcknowledgeRequest.Failure(id=id, handled=handled, **outcome))
+            receipts.acknowledged(receipts.to_acknowledge())
+            return [(done.receipt, done.failure.retry_after_ms) for done in receipts.to_resume().acknowledged]
+
+        self.assertEqual(resume_after(1, 1, interrupted=True), [(b"1", 0)])
+        self.assertEqual(resume_after(2, 0, retry_after_ms=5), [(b"1", 0), (b"2", 5)])
+        self.assertEqual(resume_after(3, 0, retry_after_ms=6), [(b"1", 0), (b"3", 6)])
+        self.assertEqual(resume_after(4, 0, interrupted=True), [(b"1", 0), (b"3", 6)])
+        self.assertEqual(resume_after(5, 1, interrupted=True), [(b"5", 0)])
 
     async def test_silent_watches_share_their_connections_and_give_them_up(self):
         tries, nodes = dict.fromkeys((f"{self.name}/{i}" for i in range(200)), 0), set()

@@ -17,9 +17,15 @@ interface Held {
   receipt: Buffer;
   events: number;
   handled: number;
+  /** As it was reported, if the next event has failed. */
+  failure?: Failure;
   stream: string | number;
   /** A later batch with the same key makes this one's receipt needless. */
   key: string | number | bigint;
+}
+
+function sizeOf(done?: Acknowledged): number {
+  return (done?.receipt.length ?? 0) + Buffer.byteLength(done?.failure?.error ?? "");
 }
 
 /** What a member has to tell its node of its batches, and what another node needs to take it over. */
@@ -54,6 +60,7 @@ export class Receipts {
   finish(rest: Failure): void {
     const held = this.#inHand.get(rest.id);
     if (held) held.handled = rest.handled;
+    if (held && !rest.interrupted) held.failure = rest;
     if (rest.handled === held?.events) this.#outcomes.ids.push(rest.id);
     else this.#outcomes.failures.push(rest);
   }
@@ -88,14 +95,19 @@ export class Receipts {
     if (!held) return;
     this.#inHand.delete(id);
     this.#byStream.delete(held.stream);
-    if (held.handled === 0 || held.receipt.length === 0) return;
-    this.#forget(held.key);
-    this.#acknowledged.set(held.key, { receipt: held.receipt, handled: held.handled });
-    this.#bytes += held.receipt.length;
+    const { receipt, handled, failure } = held;
+    if ((handled === 0 && !failure) || receipt.length === 0) return;
+    // A batch that has failed at once must not replace the last one of which something was handled. No name has a space.
+    const failedKey = `failed ${typeof held.key} ${held.key}`;
+    const key = handled > 0 ? held.key : failedKey;
+    this.#forget(failedKey);
+    this.#forget(key);
+    this.#acknowledged.set(key, { receipt, handled, failure });
+    this.#bytes += sizeOf(this.#acknowledged.get(key));
   }
 
   #forget(key: string | number | bigint): void {
-    this.#bytes -= this.#acknowledged.get(key)?.receipt.length ?? 0;
+    this.#bytes -= sizeOf(this.#acknowledged.get(key));
     this.#acknowledged.delete(key);
   }
 }

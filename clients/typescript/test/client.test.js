@@ -857,6 +857,21 @@ test("a member takes no more batches than a node would resume it with", { timeou
   while (handled.size < 8) await Promise.race([member, setTimeout(50)]);
 });
 
+test("a resume has each stream's last progress, and the failure after it", async () => {
+  const receipts = new (await inner("receipts.js")).Receipts(32);
+  const resumeAfter = (id, handled, outcome) => {
+    receipts.take({ id, receipt: Buffer.from(String(id)), events: [{ stream: "s" }] });
+    receipts.finish({ id, handled, error: "", ...outcome });
+    receipts.acknowledged(receipts.toAcknowledge());
+    return receipts.toResume().acknowledged.map(({ receipt, failure }) => `${receipt}:${failure?.retryAfterMs ?? ""}`);
+  };
+  assert.deepEqual(resumeAfter(1n, 1, { interrupted: true }), ["1:"]);
+  assert.deepEqual(resumeAfter(2n, 0, { retryAfterMs: 5 }), ["1:", "2:5"]);
+  assert.deepEqual(resumeAfter(3n, 0, { retryAfterMs: 6 }), ["1:", "3:6"]);
+  assert.deepEqual(resumeAfter(4n, 0, { interrupted: true }), ["1:", "3:6"]);
+  assert.deepEqual(resumeAfter(5n, 1, { interrupted: true }), ["5:"]);
+});
+
 test("silent watches share their connections, and give them up", { timeout: 120_000 }, async (t) => {
   const [name, tried, connections, { Connection }] = [unique(), new Set(), new Set(), await inner("connection.js")];
   const { watch } = Connection.prototype;

@@ -15,6 +15,11 @@ class _Held:
     # A later batch with the same key makes this one's receipt needless.
     key: tuple[str | int, int]
     handled: int = 0
+    # As it was reported, if the next event has failed.
+    failure: api.AcknowledgeRequest.Failure | None = None
+
+    def size(self) -> int:
+        return len(self.receipt) + (self.failure.ByteSize() if self.failure else 0)
 
 
 class Receipts:
@@ -47,6 +52,7 @@ class Receipts:
         """Notes how far a batch has got."""
         held = self._in_hand[rest.id]
         held.handled = rest.handled
+        held.failure = None if rest.interrupted else rest
         if held.handled == held.events:
             self._ids.append(rest.id)
         else:
@@ -64,20 +70,28 @@ class Receipts:
         for batch_id in (*request.ids, *(failure.id for failure in request.failures)):
             self._keep(batch_id)
         while self._bytes > MAX_BYTES:
-            self._bytes -= len(self._acknowledged.popitem(last=False)[1].receipt)
+            self._forget(next(iter(self._acknowledged)))
 
     def to_resume(self) -> api.ConsumeRequest.Resume:
         resume = api.ConsumeRequest.Resume(in_hand=[held.receipt for held in self._in_hand.values()])
         for held in self._acknowledged.values():
-            resume.acknowledged.add(receipt=held.receipt, handled=held.handled)
+            resume.acknowledged.add(receipt=held.receipt, handled=held.handled, failure=held.failure)
         return resume
 
     def _keep(self, batch_id: int) -> None:
         if not (held := self._in_hand.pop(batch_id, None)):
             return
         del self._by_stream[held.stream]
-        if held.handled and held.receipt:
-            if old := self._acknowledged.pop(held.key, None):
-                self._bytes -= len(old.receipt)
-            self._acknowledged[held.key] = held
-            self._bytes += len(held.receipt)
+        if not (held.receipt and (held.handled or held.failure)):
+            return
+        # A batch that has failed at once must not replace the last one of which something was handled.
+        failed_key = (held.stream, -1 - held.key[1])
+        key = held.key if held.handled else failed_key
+        self._forget(failed_key)
+        self._forget(key)
+        self._acknowledged[key] = held
+        self._bytes += held.size()
+
+    def _forget(self, key: tuple[str | int, int]) -> None:
+        if held := self._acknowledged.pop(key, None):
+            self._bytes -= held.size()
