@@ -53,8 +53,8 @@ func (c cursor) charge(name string) machine.Charge {
 // state is what the committed records have built.
 type state struct {
 	saved map[string]cursor
-	// names has those of saved, in order.
-	names   []string
+	// listing has those of saved, in order.
+	listing listing
 	used    fairshare.Account
 	deleted deletions
 }
@@ -63,11 +63,17 @@ func (s *state) set(name string, c cursor) {
 	replaced := s.saved[name].charge(name)
 	c.tenant = machine.Payer(replaced, c.charge(name))
 	machine.Exchange(&s.used, replaced, c.charge(name))
-	if s.index(name, c.exists()); c.exists() {
+	if s.listing.set(name, c); c.exists() {
 		s.saved[name] = c
 	} else {
 		delete(s.saved, name)
 	}
+}
+
+// renumber is set for a value of which only the revision has changed.
+func (s *state) renumber(name string, c cursor) {
+	s.saved[name] = c
+	s.listing.set(name, c)
 }
 
 // Definition is saved cursors as a kind of state machine.
@@ -236,7 +242,7 @@ func (m *Machine) Spare(e record.Entry) bool {
 	c, exists := m.saved[name]
 	if exists {
 		c.revision = machine.Revision(e.Offset)
-		m.saved[name] = c
+		m.renumber(name, c)
 		m.pending.Applied(name, e.Offset)
 	}
 	return exists
@@ -248,7 +254,7 @@ func (m *Machine) Renumber(unsure, losses record.Ranges) {
 	for name, c := range m.saved {
 		if offset := record.Offset(c.revision - 1); unsure.Has(offset) {
 			c.revision = machine.Revision(losses.Reach(offset) - 1)
-			m.saved[name] = c
+			m.renumber(name, c)
 		}
 	}
 }

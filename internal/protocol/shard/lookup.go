@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -38,21 +39,28 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 			session.Fail(r, api.Code_BUSY, dispatch.TooManyUnknownGroups)
 		case op.Machine == nil:
 			s.lookUpStreams(session, r, answer)
+		case op.Machine == cursors.Definition && l.Filter.Kind == api.Filter_STATE_PREFIX:
+			sendList(session, r, answer, s.listValues(l.Filter.Name))
 		case op.Machine != registry.Definition || l.Subset != nil:
 			op.Lookup(s.machine(op.Machine), l, answer)
 			session.SendIfAllowed(r, op, answer)
 		case s.hasChangesSince(l):
 			s.sendChanges(session, r, answer)
 		default:
-			session.SnapshotSender(l.Pages)(&watch.Transfer{
-				Snapshot: s.registry.List(l), To: session, ID: r.Id, Wanted: session.IsOpen,
-				Fail: func(code api.Code, message string) { session.Fail(r, code, message) },
-				Finish: func(last [][]byte, aged time.Duration) {
-					answer.Snapshot, answer.StalenessUs = last, watch.Aged(answer.StalenessUs, aged)
-					session.Send(answer)
-				},
-			})
+			sendList(session, r, answer, s.registry.List(l))
 		}
+	})
+}
+
+// sendList completes the answer to a look-up with a list, in pages if that is large.
+func sendList(session *Session, r *api.Request, answer *api.Response, list watch.Snapshot) {
+	session.SnapshotSender(r.Lookup.Pages)(&watch.Transfer{
+		Snapshot: list, To: session, ID: r.Id, Wanted: session.IsOpen,
+		Fail: func(code api.Code, message string) { session.Fail(r, code, message) },
+		Finish: func(last [][]byte, aged time.Duration) {
+			answer.Snapshot, answer.StalenessUs = last, watch.Aged(answer.StalenessUs, aged)
+			session.Send(answer)
+		},
 	})
 }
 

@@ -146,6 +146,9 @@ func (l machineLog) Append(name string, data []byte) record.Offset {
 
 // Snapshot implements watch.Log.
 func (s *shard) Snapshot(f record.Filter) watch.Snapshot {
+	if f.Machine == cursors.Definition.Name {
+		return s.listValues(f.Name)
+	}
 	for _, m := range s.machines {
 		if m.kind.Name == f.Machine {
 			return watch.Encoded(m.Machine.(machine.Watchable).Snapshot(f))

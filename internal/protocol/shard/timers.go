@@ -44,7 +44,7 @@ func (s timerLog) LatestTime() int64 {
 }
 
 // IsUnsure implements timers.Shard.
-func (s timerLog) IsUnsure(revision uint64) bool { return s.mayHaveGoneBack(revision) }
+func (s timerLog) IsUnsure(revision uint64) bool { return mayHaveGoneBack(s.Info(), revision) }
 
 // IsBeingRestored implements timers.Shard.
 func (s timerLog) IsBeingRestored() bool { return s.set.host.Map.IsBeingRestored() }

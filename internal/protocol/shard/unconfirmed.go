@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 // This file has what a shard refuses once its state has gone on without lost records. See shardmap/doubt.go.
@@ -35,9 +36,9 @@ func (s *shard) groupIsUnconfirmed(service string) bool {
 }
 
 // mayHaveGoneBack reports whether lost records may have changed a value that has this revision.
-func (s *shard) mayHaveGoneBack(revision uint64) bool {
-	fork := s.Info().Fork // Without one, the doubt has come with a restore.
-	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.stateIsUnconfirmed()
+func mayHaveGoneBack(info *shardmap.Shard, revision uint64) bool {
+	fork := info.Fork // Without one, the doubt has come with a restore.
+	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && info.Doubts.State != 0
 }
 
 // headIsUnconfirmed reports whether lost records may have had later events of a stream, so that a stale condition would hold.
@@ -46,8 +47,16 @@ func (s *shard) headIsUnconfirmed(h head) bool {
 }
 
 // isUnsureValue is also true, for good, of a value that an unsure record wrote.
-func (s *shard) isUnsureValue(revision uint64) bool {
-	return s.mayHaveGoneBack(revision) || s.Info().IsUnsureRevision(record.Offset(revision))
+func (s *shard) isUnsureValue(revision uint64) bool { return isUnsureValueIn(s.Info(), revision) }
+
+func isUnsureValueIn(info *shardmap.Shard, revision uint64) bool {
+	return mayHaveGoneBack(info, revision) || info.IsUnsureRevision(record.Offset(revision))
+}
+
+// listValues returns those under a prefix, with the doubts that the map has now.
+func (s *shard) listValues(prefix string) watch.Snapshot {
+	info := s.Info()
+	return s.values.List(prefix, func(revision uint64) bool { return isUnsureValueIn(info, revision) })
 }
 
 // refusalOfLookup says why a look-up can't be answered, or returns "".
@@ -59,7 +68,7 @@ func (s *shard) refusalOfLookup(op *operation.Operation, l *api.Lookup) string {
 		return s.refusalOfService(l.Filter) // Any other instance is put right by its lease.
 	case !s.stateIsUnconfirmed(), op.Machine == nil && l.Command.GetOperation() != api.OpListStreams:
 		return ""
-	case l.Filter.GetKind() == api.Filter_CURSOR && op.Machine == cursors.Definition && !s.mayHaveGoneBack(s.values.ChangedAt(l.Filter.Name)):
+	case l.Filter.GetKind() == api.Filter_CURSOR && op.Machine == cursors.Definition && !mayHaveGoneBack(s.Info(), s.values.ChangedAt(l.Filter.Name)):
 		return ""
 	}
 	return unconfirmedState
@@ -89,7 +98,7 @@ func (s *shard) checkUnconfirmed(w *write) verdict {
 		return turnAway(api.Code_LOST, unconfirmedLocks)
 	case w.Fence != nil && (w.FenceChange == nil || w.FenceChange.Remove) && s.stateIsUnconfirmed(),
 		w.Register != nil && s.groupIsUnconfirmed(w.Name),
-		w.Cursor != nil && s.stateIsUnconfirmed() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
+		w.Cursor != nil && s.stateIsUnconfirmed() && cursors.IsConditional(w.Write) && mayHaveGoneBack(s.Info(), s.values.ChangedAt(w.Name)):
 		return turnAway(api.Code_LOST, unconfirmedState)
 	case w.Cursor != nil && s.stateIsUnconfirmed() && s.values.CannotRemember(w.Write):
 		return turnAway(api.Code_LOST, tooManyDeletions)
