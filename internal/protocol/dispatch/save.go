@@ -96,7 +96,7 @@ func (d *dispatcher) saveIsDue(now time.Duration) bool {
 	return d.needsRoster() || d.hasNotice() || overtaken || (d.unsaved || isLong) && now-d.savedAt >= timing.ProgressGap
 }
 
-// save proposes all that has changed, and reports whether it could.
+// save proposes all that has changed, and reports whether it could. If not, the next one proposes it all.
 func (d *dispatcher) save() bool {
 	p := d.progress()
 	marks := groups.Marks{Next: d.scanned, Roster: max(p.Roster, d.group.rosterAt), Settled: d.settled, Gaps: d.gaps}
@@ -104,12 +104,12 @@ func (d *dispatcher) save() bool {
 	for _, name := range slices.Sorted(maps.Keys(d.changed)) {
 		if s := d.streams[name]; s != nil && s.From < s.End {
 			c.Backlogs = append(c.Backlogs, s.Backlog)
-			if s.Failures > 0 && s.delayMs > 0 && d.groups.Version() >= api.ClusterVersion4 {
-				c.Delays = append(c.Delays, groups.Delay{Stream: name, Ms: s.delayMs})
+			if s.Failures > 0 && s.firstFailure.delayMs > 0 && d.groups.Version() >= api.ClusterVersion4 {
+				c.Delays = append(c.Delays, groups.Delay{Stream: name, Ms: s.firstFailure.delayMs})
 			}
 		} else if _, had := p.Backlogs[name]; had {
 			c.CaughtUp = append(c.CaughtUp, name)
-		} else {
+		} else if s == nil { // Streams that come and go must not pile up while records are refused.
 			delete(d.changed, name)
 		}
 	}
