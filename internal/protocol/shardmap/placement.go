@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -25,11 +26,14 @@ type placement struct {
 	zone  map[NodeID]string
 	load  map[NodeID]int
 	sets  [][]NodeID
+	// triesEveryHome is false where an earlier release's Raft log must replay to the same homes. That tries only
+	// the most loaded of a set, which may be in a zone that has no better node.
+	triesEveryHome bool
 }
 
 // newPlacement returns an empty placement among the members in the given states.
 func (m *Map) newPlacement(states ...State) *placement {
-	p := &placement{zone: map[NodeID]string{}, load: map[NodeID]int{}}
+	p := &placement{zone: map[NodeID]string{}, load: map[NodeID]int{}, triesEveryHome: m.ClusterVersion() >= api.ClusterVersion5}
 	for _, n := range m.Members {
 		if slices.Contains(states, n.State) {
 			p.nodes = append(p.nodes, n.ID)
@@ -173,20 +177,34 @@ func (p *placement) improve() (moved bool) {
 		if len(homes) == 0 {
 			continue
 		}
-		from := slices.MaxFunc(homes, func(a, b NodeID) int {
-			return cmp.Or(cmp.Compare(p.crowding(set, a, a), p.crowding(set, b, b)), cmp.Compare(p.load[a], p.load[b]))
+		worstFirst := slices.SortedStableFunc(slices.Values(homes), func(a, b NodeID) int {
+			return cmp.Or(cmp.Compare(p.crowding(set, b, b), p.crowding(set, a, a)), cmp.Compare(p.load[b], p.load[a]))
 		})
-		to := p.best(set, from)
-		if to != 0 && cmp.Or(
-			cmp.Compare(p.crowding(set, to, from), p.crowding(set, from, from)),
-			cmp.Compare(p.load[to]+1, p.load[from])) < 0 {
-			homes[slices.Index(homes, from)] = to
-			p.load[from]--
-			p.load[to]++
-			moved = true
+		if !p.triesEveryHome {
+			worstFirst = worstFirst[:1]
+		}
+		for _, from := range worstFirst {
+			if p.relieve(set, from) {
+				moved = true
+				break
+			}
 		}
 	}
 	return moved
+}
+
+// relieve gives one of a set's homes to a better node, and reports whether there was one.
+func (p *placement) relieve(set int, from NodeID) bool {
+	to := p.best(set, from)
+	if to == 0 || cmp.Or(
+		cmp.Compare(p.crowding(set, to, from), p.crowding(set, from, from)),
+		cmp.Compare(p.load[to]+1, p.load[from])) >= 0 {
+		return false
+	}
+	p.sets[set][slices.Index(p.sets[set], from)] = to
+	p.load[from]--
+	p.load[to]++
+	return true
 }
 
 // spreadWriters reorders homes until the first places are even. The second home
