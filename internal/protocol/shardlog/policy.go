@@ -62,6 +62,10 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.troubleSince == 0 {
 			s.troubleSince = now
 		}
+		// A writer that has just woken reads first that its followers missed it, and only then that they hear it again.
+		if change.Reason == shardmap.FollowerFailed && now-l.detector.AwakeSince() < timing.Suspicion {
+			continue
+		}
 		closable := sure || (likely && !change.Paced) || (electing && change.Reason == shardmap.WriterUnreachable)
 		if !closable || now-s.troubleSince < change.Wait {
 			continue

@@ -171,9 +171,20 @@ func TestACrowdThatWaitsForItsSnapshotsPagesIsToldSo(t *testing.T) {
 	}
 	s.Run(time.Second)
 	var calls []*sim.Call
-	for _, conn := range conns {
-		calls = append(calls, conn.Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Service(billing), Credit: 1 << 20, Pages: true}}))
+	subscribe := func(conn *sim.Conn) *sim.Call {
+		return conn.Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Service(billing), Credit: 1 << 20, Pages: true}})
 	}
+	for _, conn := range conns {
+		calls = append(calls, subscribe(conn))
+	}
+	// The full link may cost the writer its epoch. Those who are told to retry before their first page do so, as a client would.
+	s.Every(100*time.Millisecond, func() {
+		for i, call := range calls {
+			if len(call.Answers) == 1 && call.Answers[0].Code == api.Code_RETRY {
+				calls[i] = subscribe(conns[i])
+			}
+		}
+	})
 	s.Run(api.ProgressInterval)
 	isWhole := func(r *api.Response) bool { return r.Restart == api.Restart_RESTART_FIRST }
 	for end, waiting := s.Now()+time.Minute, true; waiting; s.Run(100 * time.Millisecond) {

@@ -194,8 +194,12 @@ func TestCheckpointsOfManyShardsAreSentAFewAtATime(t *testing.T) {
 	s.Run(2 * time.Millisecond)
 	bytesFrom := map[*sim.Node]int{}
 	for _, m := range *sent {
-		bytesFrom[m.From] += m.Weight()
-		s.expect(checkpointsIn(m) == 1, "one envelope has %d large checkpoints", checkpointsIn(m))
+		for _, answer := range m.Fetched {
+			if bytesFrom[m.From] += len(answer.Checkpoint); answer.Kept != nil {
+				bytesFrom[m.From] += answer.Kept.Size - len(answer.Checkpoint)
+			}
+		}
+		s.expect(m.Weight() < cursorsEach*len(largestCursor), "one envelope has %d bytes of checkpoints", m.Weight())
 		s.expect(bytesFrom[m.From] < 4<<20, "%v made %d bytes of checkpoints at once", m.From, bytesFrom[m.From])
 	}
 	s.expect(len(*sent) > 0, "no checkpoint was sent")
