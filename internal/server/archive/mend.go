@@ -37,7 +37,7 @@ func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salv
 }
 
 // sparesFor returns the packs that have a volume's records, where they overlap it: the cluster's
-// own from the newest, and then those that another history has written in place of the listed ones.
+// own, the fullest of each range first, and then those that another history has written in place of the listed ones.
 func (f Folder) sparesFor(of history.ArchivedShard, v shardmap.Volume, listed []shardmap.Object) []shardmap.Object {
 	byRange := map[record.Range]shardmap.Object{}
 	for _, o := range listed {
@@ -58,7 +58,14 @@ func (f Folder) sparesFor(of history.ArchivedShard, v shardmap.Volume, listed []
 			others = append(others, o)
 		}
 	}
-	return append(own, others...)
+	// A clone of running machines writes under this cluster's names, so a pack that is purged may not be this cluster's.
+	// One that lacks less is safe to take, since the next purge removes from it whatever is due.
+	lacksMore := func(o shardmap.Object) bool {
+		return slices.ContainsFunc(own, func(whole shardmap.Object) bool { return whole.Range == o.Range && whole.Size > o.Size })
+	}
+	fullest := slices.DeleteFunc(slices.Clone(own), lacksMore)
+	rest := slices.DeleteFunc(slices.Clone(own), func(o shardmap.Object) bool { return !lacksMore(o) })
+	return slices.Concat(fullest, rest, others)
 }
 
 func (s *salvage) packWith(offset record.Offset) (p checkedPack, found bool, err error) {

@@ -96,8 +96,16 @@ func TestARunningOriginalTakesBackWhatItsCloneDeletes(t *testing.T) {
 		original.Run(100 * time.Millisecond)
 	}
 	original.expect(trashed, "the clone never put %s in the trash", needed)
-	original.expect(original.Bucket.Objects[needed] != nil, "the clone has deleted %s", needed)
+	// If the original has had to make its index again, it has copied the pack under a new name.
+	kept := slices.ContainsFunc(original.Bucket.Names(".pack"), func(name string) bool { return digestIn(name) == digestIn(needed) })
+	original.expect(kept, "the clone has deleted %s", needed)
 	original.expectList(original.client.Read(orders), events...)
+}
+
+// digestIn returns the digest and the size that end a pack's name.
+func digestIn(name string) string {
+	parts := strings.Split(name, "-")
+	return strings.Join(parts[len(parts)-2:], "-")
 }
 
 // The original is paused here, as it may be while it is cloned, so the clone can't be told from it.
