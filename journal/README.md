@@ -191,6 +191,10 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [The manual says what a user needs, and points to the rest](the-manual.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 
+## Other decisions
+
+- [What is sent again shrinks as its receiver slows](repeats-and-transfers.md)
+
 ## Superseded
 
 - [Half-failed machines](limping.md). Superseded by [a rebuilt reaction](reacting.md), since this rule did harm on busy and noisy machines.
