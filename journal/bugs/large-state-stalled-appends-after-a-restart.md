@@ -13,7 +13,7 @@
 
 **Fix.** With a checkpoint of over 256 KiB, a replica replays records unless those of earlier epochs are more bytes than that. The open epoch's are on its own disk, and are not charged to the link. If they counted, a replica would be as far behind again whenever a slow copy had ended.
 
-A peer sends only a first piece, and keeps the rest. The fetcher asks for each further piece under a grant, with 16 in flight (`history/checkpoints.go`). It has peers keep at most 32 MiB for it, or one checkpoint. A peer that is asked needlessly sends 256 KiB at most, and forgets the rest after 30 s. A writer, for which appends wait, needs no grant.
+A peer sends only a first piece, and keeps the rest. The fetcher asks for each further piece under a grant, with 16 in flight (`history/checkpoints.go`). It has peers keep at most 32 MiB for it, or one checkpoint. A peer that is asked needlessly sends 256 KiB at most, and forgets the rest after 30 s. Pieces may fail for 5 s before it begins again elsewhere: a first version gave up after 16 failures, which one short stall of the peer was enough for. A writer, for which appends wait, needs no grant.
 
 No cluster version is needed. An older node asks for no pieces, and sends all at once, as before.
 
@@ -21,4 +21,4 @@ No cluster version is needed. An older node asks for no pieces, and sends all at
 
 **Cost.** A replica that does need a large state gets it at the pace that the links can spare, so it is ready later. It syncs the open epoch's records meanwhile. A node that sends a large checkpoint holds it in memory for that long.
 
-**Tests.** `TestANodeThatRestartsReplaysRecordsInPlaceOfALargeState`, `TestALargeStateIsCopiedOnceAndHoldsUpNoAppend` and `TestTheCopyOfALargeStateOutlastsLostPiecesAndItsSource`.
+**Tests.** `TestANodeThatRestartsReplaysRecordsInPlaceOfALargeState`, `TestALargeStateIsCopiedOnceAndHoldsUpNoAppend`, `TestTheCopyOfALargeStateGoesOnAfterItsSourceHasStalled` and `TestTheCopyOfALargeStateOutlastsLostPiecesAndItsSource`.

@@ -1,14 +1,17 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A checkpoint may have a hundred megabytes, which would take a link from replication for seconds. So a peer sends only the
@@ -19,7 +22,7 @@ const (
 	leastFirstPiece = 64 << 10
 	// urgentPiece is the size of a piece that appends wait for, which needs no grant.
 	urgentPiece = 4 << 20
-	// piecesAtOnce may be on their way, and a checkpoint is begun again after so many have failed in a row.
+	// piecesAtOnce may be on their way.
 	piecesAtOnce = 16
 	// transferBytes bounds the checkpoints that peers keep for this node, unless there is only one.
 	transferBytes = 32 << 20
@@ -52,8 +55,10 @@ type transfer struct {
 	peer.KeptCheckpoint
 	pieces map[int][]byte
 	// unasked has the bytes that are neither here nor on their way, and missing counts those that are not here.
-	unasked           record.Ranges
-	missing, failures int
+	unasked record.Ranges
+	missing int
+	// failingSince is when pieces began to fail, or 0.
+	failingSince time.Duration
 }
 
 // checkpointFetches is what all of a node's share.
@@ -61,6 +66,17 @@ type checkpointFetches struct {
 	reserved int
 	// waiting has those for which transferBytes has no room, oldest first.
 	waiting []*CheckpointFetch
+	// resting has those of which a piece has just failed.
+	resting []*CheckpointFetch
+}
+
+// ContinueCheckpoints asks again for the pieces that have failed. It is called at each sweep.
+func (h *History) ContinueCheckpoints() {
+	resting := h.checkpoints.resting
+	h.checkpoints.resting = nil
+	for _, f := range resting {
+		f.Continue()
+	}
 }
 
 // FetchCheckpoint begins f. The caller may have a grant for its first piece.
@@ -102,7 +118,7 @@ func (f *CheckpointFetch) Continue() {
 
 func (f *CheckpointFetch) hasMoreToAsk() bool {
 	switch {
-	case f.ended:
+	case f.ended || slices.Contains(f.shard.all.checkpoints.resting, f):
 		return false
 	case f.transfer != nil:
 		return len(f.transfer.unasked) > 0 && f.inFlight < piecesAtOnce
@@ -187,20 +203,30 @@ func (f *CheckpointFetch) askForPiece(g flow.Grant) {
 			switch {
 			case f.transfer != t:
 			case len(answer.Piece) == piece.Size:
-				t.pieces[piece.At], t.missing, t.failures = answer.Piece, t.missing-piece.Size, 0
+				t.pieces[piece.At], t.missing, t.failingSince = answer.Piece, t.missing-piece.Size, 0
 				if t.missing == 0 {
 					f.join()
 				}
-			case errors.Is(err, ErrNowhere) || t.failures >= piecesAtOnce:
+			case errors.Is(err, ErrNowhere) || f.hasLostPatience():
 				f.release(t.KeptCheckpoint)
 				f.transfer = nil
 			default:
 				t.unasked = t.unasked.Add(span)
-				t.failures++
+				t.failingSince = cmp.Or(t.failingSince, f.shard.all.Now())
+				if all := &f.shard.all.checkpoints; !slices.Contains(all.resting, f) {
+					all.resting = append(all.resting, f)
+				}
 			}
 			f.Continue()
 		},
 	})
+}
+
+// hasLostPatience reports whether a failed piece calls for another peer's checkpoint. A peer that
+// only stalls now and then would otherwise keep a long transfer from ever ending.
+func (f *CheckpointFetch) hasLostPatience() bool {
+	since := f.transfer.failingSince
+	return f.Urgent() || since != 0 && f.shard.all.Now()-since > timing.CheckpointPatience
 }
 
 // join puts the pieces together, outside the turns.

@@ -325,6 +325,7 @@ func (l *Log) sweep(now time.Duration) {
 		lane.sharedBytes = 0
 	}
 	l.reclaimCheckpoints()
+	l.History.ContinueCheckpoints()
 	l.shards[l.sweeps%len(l.shards)].eraseTimersIfDue()
 	budget := checkpointBytesPerSweep
 	// Starting somewhere new each time shares the checkpoints fairly.

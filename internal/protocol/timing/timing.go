@@ -356,6 +356,8 @@ const (
 	SuspectFetchTimeout = 300 * time.Millisecond
 	// KeepCheckpoint is how long a node keeps a checkpoint that it is sending, while no piece is asked for.
 	KeepCheckpoint = 30 * time.Second
+	// CheckpointPatience is how long its pieces may fail before another node is asked for one, unless appends wait.
+	CheckpointPatience = 5 * time.Second
 	// LongestScan is when a client's read is answered with how far it has got, or its
 	// conditional append is told to retry. If the client is still there it asks again.
 	LongestScan = 2 * time.Second

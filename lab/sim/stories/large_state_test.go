@@ -94,6 +94,23 @@ func TestTheCopyOfALargeStateOutlastsLostPiecesAndItsSource(t *testing.T) {
 	s.expectCode(s.Dial(emptied).Send(lookup), api.Code_OK)
 }
 
+func TestTheCopyOfALargeStateGoesOnAfterItsSourceHasStalled(t *testing.T) {
+	s := beginWithLargeState(t)
+	_, emptied, _ := s.cast()
+	emptied.Wipe()
+	answers := s.overhear(all(to(emptied), fetched))
+	emptied.Start()
+	s.RunUntil(time.Minute, func() bool {
+		total, _ := checkpointBytes(*answers)
+		return total > largeStateBytes/2
+	})
+	source := (*answers)[len(*answers)-1].From
+	s.stall(1500*time.Millisecond, time.Second, source)
+	s.untilCaughtUp(emptied)
+	total, _ := checkpointBytes(*answers)
+	s.expect(total < largeStateBytes*5/4, "it fetched %d bytes", total)
+}
+
 func sentBy(n *sim.Node, messages []sim.Message) (own []sim.Message) {
 	for _, m := range messages {
 		if m.From == n {
