@@ -194,6 +194,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 ## Other decisions
 
 - [Bugs without a test that shows them](bugs-without-a-test.md)
+- [What is sent again shrinks as its receiver slows](repeats-and-transfers.md)
 
 ## Superseded
 
