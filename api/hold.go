@@ -17,6 +17,7 @@ const (
 const (
 	HoldMassSilence HoldReason = "mass_silence"
 	HoldAbsentNode  HoldReason = "absent_node"
+	HoldHandshakes  HoldReason = "handshakes"
 )
 
 // The reasons for which the dead may be listed late although the writer has no doubt.
@@ -28,11 +29,14 @@ const (
 
 // HoldReasons lists every reason.
 var HoldReasons = []HoldReason{
-	HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence, HoldAbsentNode, HoldNewWriter, HoldBacklog, HoldClockMargin,
+	HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence, HoldAbsentNode, HoldHandshakes,
+	HoldNewWriter, HoldBacklog, HoldClockMargin,
 }
 
 // IsGuess reports whether the reason is only a suspicion, which delays expiries and not marks.
-func (r HoldReason) IsGuess() bool { return r == HoldMassSilence || r == HoldAbsentNode }
+func (r HoldReason) IsGuess() bool {
+	return r == HoldMassSilence || r == HoldAbsentNode || r == HoldHandshakes
+}
 
 // IsTrouble reports whether the reason is one for an operator. Under the others, dead
 // instances leave the lists as they should, and the reason may stay for hours.
@@ -56,6 +60,8 @@ func (r HoldReason) Explain() string {
 		return "many of the writer's clients fell silent together"
 	case HoldAbsentNode:
 		return "leases fell silent while a node was out of reach"
+	case HoldHandshakes:
+		return "leases fell silent while callers waited for TLS handshakes"
 	case HoldNewWriter:
 		return "the writer is new, and doesn't know when some leases were last renewed"
 	case HoldBacklog:

@@ -24,14 +24,15 @@ func (s Standing) Serving() bool { return !s.Unheard && !s.Draining }
 // Offered returns the instances of one service that callers should be given, in their order. Look-ups,
 // views, DNS, Prometheus and the resolver all list exactly these. If none is unheard, it returns its argument.
 //
-// It leaves out the unheard, unless over half of the service is. The fault is then more likely in the
-// way to the registry, and the few that are heard could not carry the load, so the list is refilled:
+// It leaves out the unheard, unless over half of the service fell silent together. The fault is then more likely
+// in the way to the registry, and the few that are heard could not carry the load, so the list is refilled:
 //
-//	Let size be the most instances that the service had when any of its unheard was last heard, but no
-//	more than it has now. Offer the heard, and the size - 2*heard most recently marked of the others.
+//	Let size be the largest HeardAmong of the unheard, but no more instances than the service
+//	has now. Offer the heard, and the size - 2*heard most recently marked of the others.
 //
-// Going by that size, and not by all that are listed, keeps the dead of a crash loop or of a deploy from
-// adding up to a majority. Draining instances don't count, and an unheard lock is never offered.
+// HeardAmong is the size that the service had, if over half of it fell silent with that instance, and otherwise 1.
+// So the dead of a crash loop, a deploy or steady churn never add up to a majority.
+// Draining instances don't count, and an unheard lock is never offered.
 func Offered[T any](service []T, standing func(T) Standing) []T {
 	if !slices.ContainsFunc(service, func(in T) bool { return standing(in).Unheard }) {
 		return service

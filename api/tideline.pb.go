@@ -3202,8 +3202,8 @@ type Registration struct {
 	// It was registered with if_absent.
 	Lock bool `protobuf:"varint,62,opt,name=lock,proto3" json:"lock,omitempty"`
 	// With unheard: how many instances of the service were heard and not draining when this one
-	// was last heard, and the offset of its mark. With them a watcher can refill its list as
-	// Discover does: see docs/services.md.
+	// was last heard, or 1 unless over half of them fell silent with it, and the offset of its
+	// mark. With them a watcher can refill its list as Discover does: see docs/services.md.
 	HeardAmong    uint32 `protobuf:"varint,63,opt,name=heard_among,json=heardAmong,proto3" json:"heard_among,omitempty"`
 	MarkedAt      uint64 `protobuf:"varint,64,opt,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5019,7 +5019,8 @@ type NodeSummary struct {
 	// How many of its leases are marked unheard.
 	UnheardLeases uint64 `protobuf:"varint,60,opt,name=unheard_leases,json=unheardLeases,proto3" json:"unheard_leases,omitempty"`
 	// Why a shard that it writes holds expiry, or empty. It is a reason of DiscoverResponse, or
-	// "absent_node" or "mass_silence", for which leases are marked unheard instead of expiring.
+	// "absent_node", "mass_silence" or "handshakes", for which leases are marked unheard instead
+	// of expiring.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	// What the epoch store's leader finds wrong with it, or empty: "silent", "stuck disk", "full disk",
 	// "slow disk", "short of CPU", "slow network" or just "slow". Others may be added.

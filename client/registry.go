@@ -57,7 +57,7 @@ func (in Instance) standing() api.Standing {
 
 // Offered returns those of one service's instances that a look-up would list. It is for programs
 // that keep a list from a watch. It leaves out the unheard, but refills the list with some of them
-// while they are over half of the service: see api.Offered. It doesn't change its argument.
+// if over half of the service fell silent together: see api.Offered. It doesn't change its argument.
 func Offered(service []Instance) []Instance { return api.Offered(service, Instance.standing) }
 
 func instanceOf(in *api.Instance) Instance {

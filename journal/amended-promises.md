@@ -285,3 +285,9 @@ No numbered line changed. The guarantees said that a shard serves while two of i
 - **Old:** A name outside the prefixes or the token's read right ends gRPC's stream with `PERMISSION_DENIED`. Envoy gets no endpoints for it, and its others go on.
 - **New:** The stream ends if it is for such names alone. Envoy, and a caller with one stream for all its targets, get no endpoints for it, and their others go on.
 - **Why:** ending that stream [froze a process's other services](bugs/xds-in-node.md). Nobody gets a list that it didn't before.
+
+## 37: held leases give way
+
+- **Old:** Holders that are cut off with a minority keep their leases for `--away-after`, or the linger that they state.
+- **New:** The same, but when a shard's room is short, marked leases without a linger give way to new writes, the longest silent first.
+- **Why:** it was asked that [held leases never cause a refusal](bugs/dead-held-leases-fill-a-shard.md), and that the cost be recorded here. A stated linger is kept as before.

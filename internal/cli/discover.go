@@ -27,7 +27,7 @@ how stale the list can be. A shard that doesn't answer is an error, never a
 shorter list, unless --allow-partial asks for one.
 
 An instance that has not renewed for its TTL, but has not expired, is unheard. It
-is left out, unless over half of its service is unheard or you ask for it.`,
+is left out, unless most of its service fell silent with it or you ask for it.`,
 		Example: `  tideline discover billing
   tideline discover billing --meta zone=a --max-staleness 1s
   tideline discover billing --subset 20

@@ -1,19 +1,16 @@
-# Strangers' TLS handshakes stop all expiry at a node
+# Strangers' TLS handshakes stopped all expiry at a node
 
-**Open.** Rank 314: For as long as anybody keeps TLS handshakes waiting at a node, it expires no lease. Dead ones are still marked unheard on time, and their locks pass on. Use a firewall.
+**How it showed.** A reading of the manual found that a dead lease had not expired after twenty times `--away-after`, while anybody kept TLS handshakes waiting. An independent check of clients' records then showed the other side of it on real nodes: beside 3,000 clients that kept connecting, eight of eight dead leases with a linger of 0 were marked unheard instead of expiring.
 
-**How it shows.** A reading of the manual found it. A dead lease has not expired after twenty times `--away-after`.
+**Cause.** Whoever waits may be a holder, so `registry/doubt.go` excused that time without limit, and for every lease, as if the writer knew that it was missing renewals. It doesn't know that: a handshake shows no token.
 
-**Cause.** Whoever waits may be a holder, so `registry/doubt.go` excuses that time without limit.
+**Fix.** Waiting handshakes are now a guess like the other two, with the reason `handshakes`. They hold only leases that state no linger, each for at most `--away-after`, and those [give way](dead-held-leases-fill-a-shard.md) when room is short. Any other lease waits at most 500 ms for a handshake. That deleted the second set of doubts that lapses had.
 
-**Why no fix keeps both promises.** Take two runs with the same flood through one proxy. In the first, the holder is dead. In the second it lives, has lost its connection, and dials again and again, and each of its handshakes waits until it is given up. In the first, the flood has a stranger's handshake in the place of each of those. Until a handshake has ended it shows no token, so the node sees the same in both runs. If it ever expires the dead lease, it expires the live one, and a live lease comes first.
+**Cost.** No rule keeps both sides. Take two runs with the same flood through one proxy. In the first the holder is dead. In the second it lives, has lost its connection, and each of its handshakes waits until it is given up. The node sees the same in both. So a holder that can finish no handshake with any node now loses its lease: after its linger if it states one, and otherwise after `--away-after`. One with an open connection is not affected. Answers no longer say `overloaded` for handshakes, since marks are on time. The alert on held expiry still fires.
 
-| way out | why not |
+| also considered | why not |
 | --- | --- |
-| Bound the wait by `--away-after` | A stranger could then end live leases, which `TestWaitingHandshakesDelayAnExpiryAndNoMark` forbids. |
 | Count only handshakes from a holder's last address | A new writer knows no addresses, and a holder may come back through another proxy. Behind one proxy it changes nothing. |
 | Wait only for the handshakes that came before the lease's deadline | The holder may have given that one up, and be waiting in a later one. |
 
-**Its rank.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed that this is a delay: marks and locks are on time. It ranks high there, since it needs no token, and dead registrations take up their shard's room meanwhile.
-
-**Test.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting` is expected to fail.
+**Tests.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting`, `TestWaitingHandshakesDelayNoLeaseThatStatesALinger` and `TestWaitingHandshakesDelayAnExpiryWithinTheLimitAndNoMark`. The last replaces one that wanted a hold without limit.

@@ -14,6 +14,8 @@
 
 **Cost.** While a node is down, stopped or drained and switched off, every dead lease without a linger is marked on time and expires late: a TTL after the node is back or removed, or `--away-after` and half a TTL late. That includes rolling restarts. Meanwhile a service that has lost over half of its instances still offers some of the dead, by the refill rule. A registration with a linger of 0 expires on time, as do contenders for a lock. Promise 40 allows all of this, but 0.4.0 did better, and [one known bug](missed-stop-delays-an-expiry.md) is now the rule.
 
+Most of that cost has gone since: [a stopped node holds nothing](stopped-node-holds-dead-leases.md), and [the held dead refill no list](held-dead-refill-the-lists.md).
+
 **Checks that had to change.** The simulator's L1 and the audit's took a cleanly stopped node to excuse nothing. They now let it put off the expiry of a lease that was marked on time and states no linger, until a grace after its return. About twenty stories wanted `EXPIRED` on time beside an absent node. They now want the mark at that time, or give their lease a linger of 0, or bring the node back.
 
 **Tests.** `TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease`, `TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease`, `TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease` and `TestAHolderThatFollowsANodeThatIsAwayKeepsItsLeaseForAwayAfter`. `TestWhileANodeIsAbsentEachLeaseThatFallsSilentIsHeldForAwayAfter` has the bound.

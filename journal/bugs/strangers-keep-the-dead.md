@@ -17,6 +17,6 @@ Answers say `overloaded`. Nothing ends the hold while the flood lasts, so a dead
 
 **Cause.** A handshake shows no token, so whoever waits may be any tenant's holder. The newest go first, so the oldest goes on waiting even while most callers get in.
 
-**What was tried.** Only undoing the rule, which lets the same strangers evict the living. That is worse, so the rule stays. Ending this doubt after `--away-after` would do the same, later.
+**What was tried.** Only undoing the rule, which lets the same strangers evict the living. That is worse, so the rule stays. Ending this doubt after `--away-after` would do the same, later. [It has been bounded since](handshakes-stop-all-expiry.md).
 
-**Tests.** `TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting` and `TestWaitingHandshakesDelayAnExpiryAndNoMark`.
+**Tests.** `TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting` and `TestWaitingHandshakesDelayAnExpiryWithinTheLimitAndNoMark`.

@@ -166,11 +166,16 @@ func (s *saboteur) outage() error {
 func (s *saboteur) areHalf(nodes []*node) bool { return 2*len(nodes) == len(s.nodes) }
 
 func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes ...*node) error {
-	defer s.rec.finish(op{Kind: kindFault, Absent: true, Split: s.areHalf(nodes), Planned: signal == syscall.SIGTERM, Sent: s.rec.now()}, nil)
+	fault := op{Kind: kindFault, Absent: true, Split: s.areHalf(nodes), Planned: signal == syscall.SIGTERM, Sent: s.rec.now()}
+	defer func() { s.rec.finish(fault, nil) }()
 	if err := s.stop(signal, nodes...); err != nil {
 		return err
 	}
-	return errors.Join(meanwhile(), s.start(nodes...))
+	err := meanwhile()
+	if fault.Planned && len(nodes) == 1 && !fault.Split {
+		fault.Sent = s.rec.now() // It has been known to be stopped, and is absent only from when its port opens.
+	}
+	return errors.Join(err, s.start(nodes...))
 }
 
 func (s *saboteur) freeze(meanwhile func() error, nodes ...*node) error {

@@ -160,17 +160,19 @@ func (c *Cluster) disturb() { c.checker.Disturbed(c.Now() + recovery) }
 func (c *Cluster) patrol() {
 	w := c.Weather
 	faulty := len(c.cuts) > 0 || len(c.unplugged) > 0 || len(c.rules) > 0 || w.Lost > 0 || w.Late > 0 || w.Slow > 0
-	down := 0
+	down, inDoubt := 0, false
 	for _, n := range c.Nodes {
 		faulty = faulty || n.Paused() || n.Overloaded() || n.diskStalled || n.diskDelay > 0
 		// A node whose disk was wiped is a member under its old identity until it has joined again.
 		if !n.Running() && c.newest != nil && slices.ContainsFunc(n.identities, c.newest.Has) {
 			faulty, down = faulty || !n.stoppedCleanly, down+1
+			n.stopInDoubt = n.stopInDoubt || !n.powered || !c.checker.IsCalm()
+			inDoubt = inDoubt || n.stopInDoubt
 		}
 	}
 	if faulty || down > 1 {
 		c.disturb()
-	} else if down > 0 {
+	} else if inDoubt {
 		c.checker.MemberStopped(c.awayAfter())
 	}
 	c.checkArchive()

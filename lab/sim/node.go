@@ -63,6 +63,8 @@ type Node struct {
 	// powered machines refuse connections while no process runs. Others are silent.
 	powered        bool
 	stoppedCleanly bool
+	// stopInDoubt is set if some running node may have missed its farewell, or the refusals since.
+	stopInDoubt bool
 
 	lastArrival [maxNodes][peer.Lanes]time.Duration // Of what it has sent to each node.
 	outflows    [maxNodes]peer.Outflow
@@ -154,6 +156,9 @@ func (n *Node) Start() {
 	}
 	if !n.stoppedCleanly && len(n.identities) > 0 {
 		n.cluster.disturb()
+	}
+	for _, other := range n.cluster.Nodes {
+		other.stopInDoubt = other != n && !other.Running()
 	}
 	n.powered, n.stoppedCleanly, n.Err = true, false, nil
 	n.process = newProcess(n)

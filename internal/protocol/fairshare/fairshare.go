@@ -52,6 +52,14 @@ func (a *Shares[Holder]) Fits(holder Holder, n, limit int) bool {
 	return Fits(a.byHolder[holder], a.total, n, limit)
 }
 
+// FitsWithout is Fits, were a part of the account given back.
+func (a *Shares[Holder]) FitsWithout(part *Shares[Holder], holder Holder, n, limit int) bool {
+	if holder == 0 {
+		return a.total-part.total+n <= limit
+	}
+	return Fits(a.byHolder[holder]-part.byHolder[holder], a.total-part.total, n, limit)
+}
+
 // Fits is the rule itself, for a caller that counts what is held: whether one that has held of the total may take n more.
 func Fits(held, total, n, limit int) bool { return max(held+n, 0) <= limit-total-n }
 

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 )
@@ -35,6 +37,17 @@ type Room struct {
 	sharers []func() *fairshare.Account
 	// projected is nil until the epoch's first proposal.
 	projected *fairshare.Account
+	// Yielding, if set, returns the part of the room whose entries give way to others, or nil.
+	// Their machine must remove them while the room is Overdrawn.
+	Yielding func() *fairshare.Account
+	// debtors have been given room that such entries still take.
+	debtors []debtor
+}
+
+// A debtor is a tenant, and the limit that its write was judged by.
+type debtor struct {
+	tenant access.Tenant
+	limit  int
 }
 
 // NewRoom returns a room of so many bytes.
@@ -55,7 +68,26 @@ func (r *Room) Projected() *fairshare.Account {
 }
 
 // Fits reports whether there is room for a new entry.
-func (r *Room) Fits(c Charge) bool { return r.Projected().Fits(c.Tenant, c.Bytes, r.limit) }
+func (r *Room) Fits(c Charge) bool {
+	return r.Projected().Fits(c.Tenant, c.Bytes, r.limit) || r.fitsOnceYielded(c, r.limit)
+}
+
+func (r *Room) fitsOnceYielded(c Charge, limit int) bool {
+	if r.Yielding == nil {
+		return false
+	}
+	yielding := r.Yielding()
+	return yielding != nil && r.Projected().FitsWithout(yielding, c.Tenant, c.Bytes, limit)
+}
+
+// Overdrawn reports whether some tenant is beyond its share until more entries give way.
+func (r *Room) Overdrawn() bool {
+	r.debtors = slices.DeleteFunc(r.debtors, func(d debtor) bool { return r.Projected().Fits(d.tenant, 0, d.limit) })
+	return len(r.debtors) > 0
+}
+
+// Forgive says that no entry is left to give way.
+func (r *Room) Forgive() { r.debtors = nil }
 
 // Reserve makes room for an entry to be replaced, and reports whether there was any.
 // A change that doesn't make the entry larger always has room.
@@ -66,6 +98,11 @@ func (r *Room) ReserveWithin(from, to Charge, limit int) bool {
 	used := r.Projected()
 	used.Add(from.Tenant, -from.Bytes)
 	fits := to.Bytes <= from.Bytes || used.Fits(to.Tenant, to.Bytes, limit)
+	if !fits && r.fitsOnceYielded(to, limit) {
+		if fits = true; !slices.Contains(r.debtors, debtor{to.Tenant, limit}) {
+			r.debtors = append(r.debtors, debtor{to.Tenant, limit})
+		}
+	}
 	if !fits {
 		to = from
 	}

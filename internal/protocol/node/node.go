@@ -233,6 +233,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 func (n *Node) Disconnected(addr string) {
 	if n.log != nil {
 		n.detector.Disconnected(addr)
+		n.roll.Refused(addr)
 		n.targets.Disconnected(addr)
 		n.toRelay(func() { n.relaying.relay.Disconnected(addr) })
 	}

@@ -74,10 +74,6 @@ type doubt struct {
 	judged time.Duration
 	// lasted is how long it has doubted without a break.
 	lasted time.Duration
-	// handshakesWait is a reason that stops only expiries, and lapseLasted is lasted without it. Whoever
-	// waits for a TLS handshake may be a holder, but may be a stranger who would keep the dead listed.
-	handshakesWait bool
-	lapseLasted    time.Duration
 }
 
 // A verdict says what the time between two judgements does to the timers.
@@ -87,9 +83,6 @@ type verdict struct {
 	reason api.HoldReason
 	// grace is set if such a doubt has just ended.
 	grace bool
-	// lapseReason and lapseGrace are the same for lapses.
-	lapseReason api.HoldReason
-	lapseGrace  bool
 }
 
 // judge takes the writer's present reason for doubt, if it has one, as true of all the
@@ -99,16 +92,8 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 	if elapsed > timing.LongestGap {
 		reason = api.HoldPaused
 	}
-	v := verdict{now: now, elapsed: elapsed, limit: d.limit, lapseReason: reason}
-	if reason == "" {
-		v.lapseGrace, d.lapseLasted = d.lapseLasted > timing.LongestGap, 0
-	} else {
-		d.lapseLasted += elapsed
-	}
-	if reason == "" && d.handshakesWait {
-		reason = api.HoldOverloaded
-	}
-	v.reason, d.judged, d.reason = reason, now, reason
+	v := verdict{now: now, elapsed: elapsed, limit: d.limit, reason: reason}
+	d.judged, d.reason = now, reason
 	if reason == "" {
 		v.grace, d.lasted = d.lasted > timing.LongestGap, 0
 	} else {
@@ -120,7 +105,7 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 // leavesAlone reports whether apply would change nothing in a timer that nobody doubts. That is so for
 // nearly every lease in every sweep, and is several times quicker to find out.
 func (v *verdict) leavesAlone(t *timer) bool {
-	return v.reason == "" && v.lapseReason == "" && !v.grace && !v.lapseGrace && t.lapse.stopped == 0 && t.expiry.stopped == 0
+	return v.reason == "" && !v.grace && t.lapse.stopped == 0 && t.expiry.stopped == 0
 }
 
 // apply moves a timer's deadlines by what the verdict allows it, given the reason to doubt
@@ -134,9 +119,7 @@ func (v verdict) apply(t *timer, own api.HoldReason) (lapsing, expiring bool) {
 	} else if suspected {
 		t.held += quiet
 	}
-	expiring = v.move(&t.expiry, t.silence.TTL, quiet, behind || suspected)
-	v.reason, v.grace = v.lapseReason, v.lapseGrace
-	return v.move(&t.lapse, t.silence.TTL, quiet, behind), expiring
+	return v.move(&t.lapse, t.silence.TTL, quiet, behind), v.move(&t.expiry, t.silence.TTL, quiet, behind || suspected)
 }
 
 // move accounts for so much silence in one countdown, and reports whether it is running.

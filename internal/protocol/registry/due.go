@@ -18,6 +18,8 @@ type dueFlips struct {
 	// index finds a tenant's queue while the sweep adds to them. The first pop ends that.
 	index map[access.Tenant]int
 	turn  int
+	// together has the counts of silentWith.
+	together map[*service]int
 }
 
 type dueFlip struct {

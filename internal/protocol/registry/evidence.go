@@ -18,11 +18,12 @@ type Evidence struct {
 	// ProvenAt is a time up to which the node has read its clients, and after which it has heard
 	// most members. A lease that ran out later may have a renewal that is unread or cut off.
 	ProvenAt time.Duration
-	// HandshakeLag is how long some caller has been waiting for a TLS handshake. It delays only expiries.
+	// HandshakeLag is how long some caller has been waiting for a TLS handshake. That may be a
+	// holder, or a stranger who would keep the dead for ever, so it is only grounds for a guess.
 	HandshakeLag time.Duration
 	// Lags has the tenants whose own requests the node is behind on, and by how much.
 	Lags map[access.Tenant]time.Duration
-	// Absence and Crowds are the grounds for a hold on a guess.
+	// Absence and Crowds are the other grounds for a hold on a guess.
 	Absence silence.Absence
 	Crowds  silence.Crowds
 	// Revoked, if set, reports whether every token of a tenant is revoked.
@@ -45,6 +46,8 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 		return "" // Its crowd is silent because it is turned away.
 	case e.Crowds.Holds(&t.silence, now):
 		return api.HoldMassSilence
+	case e.HandshakeLag > timing.LongestLag:
+		return api.HoldHandshakes
 	}
 	return ""
 }

@@ -357,22 +357,39 @@ func TestAChangeOfEpochDoesNotHideWhyALeaseIsLate(t *testing.T) {
 	}
 }
 
-func TestWaitingHandshakesDelayAnExpiryAndNoMark(t *testing.T) {
-	const ttl, start, flood = 10 * sec, time.Hour, time.Hour
+func TestWaitingHandshakesDelayAnExpiryWithinTheLimitAndNoMark(t *testing.T) {
+	const ttl, limit = 10 * sec, time.Hour
+	for flood, earliest := range map[time.Duration]time.Duration{limit / 2: limit/2 + timing.Grace, 3 * limit: limit + ttl/2 + timing.Grace} {
+		marked, expired := lapseBehindHandshakes(nil, flood)
+		if marked < ttl || marked > ttl+2*sweep || expired < earliest || expired > earliest+ttl {
+			t.Errorf("in a flood of %v it was marked after %v, and expired after %v", flood, marked, expired)
+		}
+	}
+}
+
+func TestWaitingHandshakesDelayNoLeaseThatStatesALinger(t *testing.T) {
+	const ttl = 10 * sec
+	for _, linger := range []time.Duration{0, 5 * sec} {
+		marked, expired := lapseBehindHandshakes(new(uint32(linger.Milliseconds())), time.Minute)
+		if (marked != 0) != (linger != 0) || expired < ttl+linger || expired > ttl+linger+sec {
+			t.Errorf("with a linger of %v it was marked after %v, and expired after %v", linger, marked, expired)
+		}
+	}
+}
+
+// lapseBehindHandshakes returns when a dead lease of 10 s is marked, or 0, and when it expires.
+func lapseBehindHandshakes(lingerMs *uint32, flood time.Duration) (marked, expired time.Duration) {
+	const start = time.Hour
 	p := newPipeline()
-	p.register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000}, 0)
+	p.register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000, LingerMs: lingerMs}, 0)
 	p.commitAt(1, start)
-	var marked time.Duration
 	for now := start; ; now += sweep {
 		e := Evidence{ProvenAt: now}
 		if now < start+flood {
 			e.HandshakeLag = now - start
 		}
 		if len(p.Sweep(now, "", &e, p.next)) > 0 {
-			if marked < ttl || marked > ttl+2*sweep || now < start+flood+timing.Grace || now > start+flood+ttl {
-				t.Errorf("it was marked after %v, and expired after %v", marked, now-start)
-			}
-			return
+			return marked, now - start
 		}
 		if p.flipAll(now); marked == 0 && p.Unheard() == 1 {
 			marked = now - start

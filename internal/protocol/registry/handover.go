@@ -22,7 +22,6 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 	}
 	// Any doubt or hold ends here, with its grace, since the next writer may not share it.
 	untilNow := l.judge(now, reason)
-	l.doubt.handshakesWait = false
 	ending := l.judge(now, "")
 	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
 	for i := range l.leases {
@@ -81,6 +80,7 @@ func (t *lease) adopt(handed peer.Timer, age, now time.Duration, fresh bool) {
 	t.expiry.adopt(handed.Expiry, now)
 
 	was := handed.Silence
+	t.markedEarlier = t.markedEarlier && was.Guessed
 	t.silence.Heard, t.silence.CutOff, t.among = now-was.Length-age, was.CutOff+age, handed.Among
 	t.held, t.silence.InCrowd = max(t.held, was.Held), t.silence.InCrowd || was.InCrowd
 	switch {

@@ -40,6 +40,8 @@ type Leases struct {
 	// warning is from the last look at every lease.
 	warning warnings
 	due     dueFlips
+	// yielding is nil unless room has been short since the last sweep.
+	yielding *heldLeases
 }
 
 type lease struct {
@@ -59,6 +61,8 @@ type lease struct {
 	returned bool
 	// among is how many instances of its service were serving when it was last heard.
 	among uint32
+	// markedEarlier is set if its silence is counted from a change of writer, though it had been marked by then.
+	markedEarlier bool
 }
 
 func newLease(reg *Registration, t timer, b silence.Basis) lease {
@@ -127,6 +131,7 @@ func (l *Leases) restart(now, doubtLimit time.Duration) {
 		}
 		t.silence.Basis, t.silence.Client = silence.Guessed, client
 		t.renewer, t.renewedHere, t.returned, t.among = client.Tenant, false, false, t.serving()
+		t.markedEarlier = t.Unheard
 	}
 	l.warning.all.anyGuessed = len(l.leases) > l.table.unheard
 	l.warning.unflooded = l.warning.all
@@ -213,6 +218,7 @@ func (l *Leases) startTimerSince(reg *Registration, heard, now time.Duration) ti
 func (l *Leases) ForgetProposals() {
 	clear(l.proposed)
 	clear(l.arrived)
+	l.yielding = nil
 	l.room.ForgetProposals()
 }
 
@@ -275,9 +281,8 @@ func (l *Leases) RenewedBy(incarnation uint64, tenant access.Tenant) {
 // proves to have run out, which the caller must append at offset and the offsets after it.
 // NextFlip then returns the marks and revivals that are due.
 func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
-	l.doubt.handshakesWait = e.HandshakeLag > timing.LongestLag
 	v := l.judge(now, reason)
-	l.warning, l.due = noWarning(), dueFlips{}
+	l.warning, l.due, l.yielding = noWarning(), dueFlips{}, nil
 	l.prefetchFirst()
 	for i := range l.leases {
 		t := l.leases[i]
@@ -288,8 +293,8 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 		l.noteHold(t, own, now)
 		switch {
 		case expiring && e.provesSilent(t, t.expiry.deadline, now):
-			if now-t.expiry.deadline < e.HandshakeLag {
-				continue // Its renewal may be behind that handshake. The next sweeps expire it, or stop its expiry.
+			if now-t.expiry.deadline < min(e.HandshakeLag, timing.LongestLag) {
+				continue // Its renewal may be behind that handshake. The next sweeps expire it, or hold it.
 			}
 			// A record that ends or replaces the lease may be on its way already.
 			if reg := l.current(t.Key); Check(reg, t.Incarnation) == api.Code_OK && len(expiries) < expiriesPerSweep {

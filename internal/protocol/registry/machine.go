@@ -33,6 +33,7 @@ type Machine struct {
 func NewMachine(room *machine.Room, now func() time.Duration) *Machine {
 	m := &Machine{Table: NewTable(), room: room, now: now}
 	room.Share(func() *fairshare.Account { return &m.Table.used })
+	room.Yielding = m.heldRoom
 	return m
 }
 

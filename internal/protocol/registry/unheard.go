@@ -50,7 +50,8 @@ func (l *Leases) NextFlip(offset record.Offset) (_ Flip, ok bool) {
 func (l *Leases) flip(t *lease, reg Registration, offset record.Offset) Flip {
 	reg.Unheard, reg.HeardAmong, reg.MarkedAt = !reg.Unheard, 0, 0
 	if reg.Unheard {
-		reg.HeardAmong, reg.MarkedAt, t.returned = t.among, uint64(offset), false
+		reg.HeardAmong, reg.MarkedAt, t.returned = l.heardAmong(t), uint64(offset), false
+		t.markedEarlier = false
 	}
 	var in api.Instance
 	_ = in.UnmarshalVT(reg.Data) // The table has parsed it.

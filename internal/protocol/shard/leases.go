@@ -100,12 +100,24 @@ func (s *shard) sweepLeases(now time.Duration) {
 	if reason != "" {
 		s.set.host.Count(coverage.ClockStopped)
 	}
-	for _, e := range s.registry.Leases.Sweep(now, reason, &s.set.expiry.evidence, s.Next()) {
-		s.set.served.expiries++
-		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
-	}
+	s.appendExpiries(s.registry.Leases.Sweep(now, reason, &s.set.expiry.evidence, s.Next()))
+	s.makeRoom()
 	s.failLateRenewals(now)
 	if s.registry.Leases.Suspicion() == api.HoldMassSilence {
 		s.set.host.Count(coverage.MassSilence)
+	}
+}
+
+// makeRoom expires the held leases whose room has been given to others. See registry/giveway.go.
+func (s *shard) makeRoom() {
+	if s.registry.Leases != nil && s.Serving() {
+		s.appendExpiries(s.registry.Leases.GiveWay(s.Next()))
+	}
+}
+
+func (s *shard) appendExpiries(expiries []registry.Expiry) {
+	for _, e := range expiries {
+		s.set.served.expiries++
+		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
 	}
 }

@@ -89,6 +89,9 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		}
 		s.number(w, proposal, v.refusal, answer)
 		session.Trace(r.Id).Numbered(s.Next() - 1)
+		if s.room.Overdrawn() {
+			s.makeRoom()
+		}
 	}
 }
 

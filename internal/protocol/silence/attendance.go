@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -27,6 +29,31 @@ type attendance struct {
 	stuckFrom, stuckAt time.Duration
 	// backAt is when it last came back from an absence that its channels could not outlast.
 	backAt time.Duration
+	// leaving is the latest boot that it was heard from, if that has said that it is stopping, or else 0.
+	leaving shardmap.Boot
+	// refusedAt is when its machine last refused a connection after such a farewell, or 0.
+	refusedAt time.Duration
+}
+
+func (a *attendance) noteFarewell(e *peer.Envelope) {
+	if e.Heartbeat != nil && e.Heartbeat.Health.Leaving {
+		a.leaving = e.From.Boot
+	} else if e.From.Boot != a.leaving {
+		a.leaving = 0
+	}
+}
+
+// noteRefusal dates any later absence from now, since no holder was with the member until then.
+func (a *attendance) noteRefusal(now time.Duration) {
+	if a.leaving != 0 {
+		a.refusedAt, a.absentFrom = now, now
+	}
+}
+
+// isStopped reports whether the member is known to have no process, and so no holders. That takes two facts.
+// A firewall can refuse connections too, and a node that has said farewell may have started again beyond a cut.
+func (a *attendance) isStopped(now time.Duration) bool {
+	return a.refusedAt != 0 && now-a.refusedAt <= timing.RollCallWait
 }
 
 // update moves the member to its next state.
@@ -38,7 +65,7 @@ func (a *attendance) update(m *health.Member, now time.Duration) {
 	a.inReach = m.Punctual() && (a.askedAt == 0 || now-a.askedAt <= timing.RollCallWait)
 	switch {
 	case !a.inReach && !a.absent:
-		a.absent, a.absentFrom = true, a.heardAt
+		a.absent, a.absentFrom = true, max(a.heardAt, a.refusedAt)
 	case a.inReach && a.absent && now >= a.thawedAt:
 		a.comeBack(now)
 	}
@@ -70,6 +97,8 @@ func (a *attendance) isStuck(now time.Duration) bool {
 // absence returns since when renewals that reach the member may not have come on from it.
 func (a *attendance) absence(now time.Duration) (absence Absence) {
 	switch {
+	case a.isStopped(now):
+		return Absence{}
 	case a.absent:
 		absence = AbsentSince(a.absentFrom)
 	case now-a.answeredTo > timing.RollCallWait: // It only seems to be in reach.

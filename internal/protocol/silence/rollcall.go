@@ -43,6 +43,7 @@ func (r *Roll) attendanceOf(id shardmap.NodeID) *attendance {
 func (r *Roll) Receive(e *peer.Envelope) {
 	a := r.attendanceOf(e.From.Node)
 	a.heardAt, a.askedAt = r.host.Now(), 0
+	a.noteFarewell(e)
 	if e.Thawing {
 		a.thawedAt = a.heardAt + timing.LongestGap
 	}
@@ -63,6 +64,13 @@ func (r *Roll) Receive(e *peer.Envelope) {
 	}
 	if e.Answering != nil && e.Answering.Boot == r.host.From.Boot {
 		a.answeredTo = max(a.answeredTo, e.Answering.Stamp)
+	}
+}
+
+// Refused says that the machine at an address has closed or refused a connection.
+func (r *Roll) Refused(addr string) {
+	if m, isMember := r.host.Map.MemberAt(addr); isMember {
+		r.attendanceOf(m.ID).noteRefusal(r.host.Now())
 	}
 }
 

@@ -71,8 +71,8 @@ type Shard interface {
 
 // An Absence is a time, up to the present, for which some member has passed no renewals on. The zero value is none.
 //
-// Why and how long ago the member went says nothing of its clients. One that crashed looks like one that is
-// cut off, one that was stopped may have started again beyond a cut, and a holder may be left with it at any time.
+// How long ago the member went says nothing of its clients: one that crashed looks like one that is cut off,
+// and a holder may be left with it at any time. Only one that is known to be stopped has none.
 type Absence struct {
 	underWay bool
 	from     time.Duration

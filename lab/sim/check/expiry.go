@@ -26,7 +26,7 @@ type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
 	held time.Duration // When a node last saw a mass silence.
-	// stopped is when a member was last down after a clean stop.
+	// stopped is when a member was last down after a clean stop that some writer may not know of.
 	stopped time.Duration
 	// allSilent is when a node last heard none of its many clients, which it may wait longestHold for.
 	allSilent, longestHold time.Duration
@@ -39,9 +39,11 @@ type expiry struct {
 // lease may live for a full TTL after that.
 func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
 
-// MemberStopped notes that a member is down after a clean stop. That delays no mark, but the writers
-// can't tell that it hasn't started again beyond a cut, so they hold the leases that state no linger,
-// each for at most longestHold.
+// IsCalm reports whether the time that Disturbed was given has passed.
+func (c *Checker) IsCalm() bool { return c.ledger.Now() >= c.expiry.calm }
+
+// MemberStopped notes that a member is down after a clean stop that some writer may not know of. That
+// delays no mark, but such a writer holds the leases that state no linger, each for at most longestHold.
 func (c *Checker) MemberStopped(longestHold time.Duration) {
 	c.expiry.stopped = c.ledger.Now()
 	c.expiry.longestHold = longestHold

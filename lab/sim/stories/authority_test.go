@@ -218,9 +218,7 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := beginWithAdmins(t, sim.Config{Nodes: 5})
 			stopped := s.Others(s.Replicas(0)...)[0]
-			if name == "restarts" {
-				stopped.Stop()
-			}
+			stopped.Stop()
 			s.Run(10 * time.Second)
 			s.client.Register(billing, "dead", time.Second).Must()
 			// The stopped node's absence holds the lease from 500 ms on, and would rightly earn it a grace from 800.

@@ -4,16 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 // Whether a run falls between two of the writer's sweeps depends on its phase, so these try many.
-func TestANodeThatRunsBrieflyBetweenTwoCleanStopsDelaysNoMark(t *testing.T) {
+func TestANodeThatRunsBrieflyBetweenTwoCleanStopsDelaysNoExpiry(t *testing.T) {
 	runBetweenStops(t, 30*time.Millisecond)
 }
 
-func TestANodeThatRunsForSomeSweepsBetweenTwoCleanStopsDelaysNoMark(t *testing.T) {
+func TestANodeThatRunsForSomeSweepsBetweenTwoCleanStopsDelaysNoExpiry(t *testing.T) {
 	runBetweenStops(t, 300*time.Millisecond)
 }
 
@@ -29,9 +28,6 @@ func runBetweenStops(t *testing.T, runs time.Duration) {
 		follower.Stop()
 		s.client.Register(billing, "dead", time.Second).Must()
 		s.Run(3 * time.Second)
-		s.expectLapsed()
-		follower.Start()
-		s.Run(timing.Grace + time.Second)
 		s.expect(s.countExpiries() == 1, "the dead lease has not expired")
 	}
 }

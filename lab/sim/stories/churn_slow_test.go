@@ -14,11 +14,11 @@ import (
 // Like Harborline, it abandons fifty leases a second on five writers. Rules that mark every lapsed
 // lease, or go by coarse signs of trouble, made every expiry here minutes late.
 func TestUnderChurnTheDeadGoOnTime(t *testing.T) {
-	const ttl, shards, stoppedFor = 10 * time.Second, 5, 5 * time.Second
+	const ttl, shards = 10 * time.Second, 5
 	rollingRestart := func(s *story) {
 		for _, n := range s.Nodes {
 			n.Stop()
-			s.Run(stoppedFor)
+			s.Run(5 * time.Second)
 			n.Start()
 			s.Run(10 * time.Second)
 		}
@@ -26,7 +26,7 @@ func TestUnderChurnTheDeadGoOnTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		// clientEach makes each lease its own client, as over gRPC.
 		clientEach bool
-		// crashes says that the event is a crash, after which the dead may stay marked. A stop holds them only for its length and a grace.
+		// crashes says that the event is a crash, after which the dead may be marked instead of expiring.
 		crashes bool
 		event   func(*story)
 	}{
@@ -69,8 +69,7 @@ func TestUnderChurnTheDeadGoOnTime(t *testing.T) {
 							if c.crashes {
 								at = max(at, began) // The new writer starts each TTL afresh.
 							}
-							held := in.Unheard && (c.crashes || sent-at < ttl+stoppedFor+ttl+promptly)
-							s.expect(!dead || sent-at < ttl+promptly || held, "%v is listed %v after it was abandoned", in, sent-at)
+							s.expect(!dead || sent-at < ttl+promptly || in.Unheard && c.crashes, "%v is listed %v after it was abandoned", in, sent-at)
 						}
 					}
 				}

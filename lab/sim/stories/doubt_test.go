@@ -110,7 +110,7 @@ func (s *story) countExpiries() (count int) {
 	return count
 }
 
-func TestDrainedNodesThatAreStoppedDelayNoMarkAndNoExpiryOnceRemoved(t *testing.T) {
+func TestDrainedNodesThatAreStoppedDoNotDelayExpiry(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 3})
 	old := slices.Clone(s.Nodes)
 	for range 3 {
@@ -126,11 +126,6 @@ func TestDrainedNodesThatAreStoppedDelayNoMarkAndNoExpiryOnceRemoved(t *testing.
 		n.Stop()
 	}
 	s.abandonLeases(ttl)
-	s.Run(ttl + time.Second)
-	s.expectNoneHeard(s.listings()...)
-	for _, n := range old {
-		s.remove(n)
-	}
 	s.Run(ttl + time.Second)
 	s.expectNoneListed()
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
-func TestACleanRestartJustAfterTheFoundingDelaysNoMark(t *testing.T) {
+func TestACleanRestartJustAfterTheFoundingHoldsNoExpiry(t *testing.T) {
 	s := &story{Cluster: sim.New(t, sim.Config{Seed: *seed}), t: t}
 	s.Run(200 * time.Millisecond)
 	stopped := s.Others(s.Writer(0))[0]
@@ -19,12 +19,12 @@ func TestACleanRestartJustAfterTheFoundingDelaysNoMark(t *testing.T) {
 	holder.Write(&api.Write{Name: billing, Register: &api.Instance{Service: billing, Instance: "dead", TtlMs: 1000}}).Must()
 	s.Run(1200 * time.Millisecond)
 	stopped.Start()
-	s.Run(3 * time.Second) // The checker wants the lease marked on time.
+	s.Run(3 * time.Second) // The checker wants the lease gone on time.
 }
 
 // Seed 945006970 stopped a node that the cluster had admitted, and that had no map yet.
 // Just after it has one, some node may have yet to find it present.
-func TestANodeThatIsStoppedAsItJoinsDelaysNoMark(t *testing.T) {
+func TestANodeThatIsStoppedAsItJoinsDelaysNoExpiry(t *testing.T) {
 	for seed := range uint64(12) {
 		for _, after := range []time.Duration{0, 80 * time.Millisecond, 160 * time.Millisecond} {
 			t.Run(fmt.Sprint(seed, "/", after), func(t *testing.T) { stopAfterJoining(t, seed, after) })
@@ -43,11 +43,11 @@ func TestANewNodeThatCannotBeAdmittedStopsSoon(t *testing.T) {
 	s.expect(!joiner.Running(), "it is still waiting for a map")
 }
 
-func TestANodeThatIsStoppedSoonAfterItJoinedDelaysNoMark(t *testing.T) {
+func TestANodeThatIsStoppedSoonAfterItJoinedDelaysNoExpiry(t *testing.T) {
 	stopAfterJoining(t, 0, 500*time.Millisecond)
 }
 
-// stopAfterJoining stops a new node this long after its admission, and wants a dead lease to lapse on time.
+// stopAfterJoining stops a new node this long after its admission, and wants a dead lease to expire on time.
 func stopAfterJoining(t *testing.T, seed uint64, after time.Duration) {
 	s := newStory(t, sim.Config{Seed: seed})
 	s.cast()
@@ -57,5 +57,5 @@ func stopAfterJoining(t *testing.T, seed uint64, after time.Duration) {
 	s.Run(after)
 	joiner.Stop()
 	s.Run(3 * time.Second)
-	s.expectLapsed()
+	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
 }

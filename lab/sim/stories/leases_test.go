@@ -164,10 +164,7 @@ func TestANewWriterDoesNotCountFromAnOldRenewal(t *testing.T) {
 			n.Crash()
 			s.After(time.Second, n.Start) // While it is down, the lease is held.
 		},
-		"handover": func(s *story, n *sim.Node) {
-			n.Terminate()
-			s.After(2*time.Second, n.Start)
-		},
+		"handover": func(_ *story, n *sim.Node) { n.Terminate() },
 	}
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {

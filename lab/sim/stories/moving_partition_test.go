@@ -329,7 +329,7 @@ func TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts(
 }
 
 // Seed 944005999 met two such restarts within a TTL of a second.
-func TestNodesThatReturnFromACleanStopDelayNoMark(t *testing.T) {
+func TestNodesThatReturnFromACleanStopDelayNoExpiry(t *testing.T) {
 	const ttl = time.Minute
 	s := newStory(t, sim.Config{})
 	_, follower, _ := s.cast()
@@ -340,5 +340,5 @@ func TestNodesThatReturnFromACleanStopDelayNoMark(t *testing.T) {
 		s.Run(500 * time.Millisecond)
 		follower.Start()
 	}
-	s.expectLapsed()
+	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
 }

@@ -15,9 +15,6 @@ import (
 // In these stories a stranger or a tenant takes what is meant for others.
 
 func TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting(t *testing.T) {
-	if knownbug.Expect(t, "handshakes-stop-all-expiry", `the dead lease has not expired`) {
-		return
-	}
 	const awayAfter = 6 * time.Second
 	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
 	s.WaiveLost() // The checkers know nothing of handshakes.

@@ -73,7 +73,6 @@ func expectLateTimersToHideNothing(t *testing.T, config sim.Config, delay func(*
 	end()
 	third.Resume()
 	s.until(func() bool { return s.Reached[string(coverage.TimersAdopted)] > 0 })
-	old.Start()          // While it is down, the lease is held.
 	s.untilGone(billing) // The checker wants a warning in each answer that lists it.
 }
 
