@@ -13,4 +13,4 @@
 | Count only handshakes from a holder's last address | A new writer knows no addresses, and a holder may come back through another proxy. Behind one proxy it changes nothing. |
 | Wait only for the handshakes that came before the lease's deadline | The holder may have given that one up, and be waiting in a later one. |
 
-**Tests.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting`, `TestWaitingHandshakesDelayNoLeaseThatStatesALinger` and `TestWaitingHandshakesDelayAnExpiryWithinTheLimitAndNoMark`. The last replaces one that wanted a hold without limit.
+**Tests.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting`, `TestWaitingHandshakesDelayNoLeaseThatStatesALinger` and `TestWaitingHandshakesDelayAnExpiryWithinTheLimitAndNoMark`. The last replaces one that wanted a hold without limit. The first used to count expiries in the checkers' log, which it had waived, so it could never pass. It now looks the lease up.

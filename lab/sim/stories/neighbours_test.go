@@ -20,8 +20,10 @@ func TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting(t *testing.T) {
 	s.WaiveLost() // The checkers know nothing of handshakes.
 	s.client.Register(billing, "dead", time.Second).Must()
 	s.Writer(0).HandshakeLag = time.Second
-	s.Run(20 * awayAfter)
-	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
+	s.Run(awayAfter)
+	s.expectList(s.unheardIn(billing), "dead")
+	s.Run(awayAfter)
+	s.expectList(s.client.Discover(billing))
 }
 
 func TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService(t *testing.T) {
