@@ -27,6 +27,34 @@ type LeaseMessages struct {
 	Silent        []Silent          `cbor:"10,keyasint,omitempty"`
 	// TimersTaken answers Timers, which are sent again until it comes.
 	TimersTaken []TimersTaken `cbor:"11,keyasint,omitempty"`
+	// The rest is as in shard/notes.go. Voided goes beside a writer's probes, and VoidsTaken answers it.
+	// VoidsKnown answers VoidsAsked.
+	Notes      []Note  `cbor:"14,keyasint,omitempty"`
+	Voided     []Voids `cbor:"15,keyasint,omitempty"`
+	VoidsAsked []At    `cbor:"16,keyasint,omitempty"`
+	VoidsKnown []Voids `cbor:"17,keyasint,omitempty"`
+	VoidsTaken []Voids `cbor:"18,keyasint,omitempty"`
+}
+
+// Voids says how often the writer of an epoch had voided its notes.
+type Voids struct {
+	_     struct{} `cbor:",toarray"`
+	At    At
+	Count uint64
+}
+
+// A Note has some of a writer's leases that have missed a renewal. It is void once the count has risen.
+type Note struct {
+	_      struct{} `cbor:",toarray"`
+	Voids  Voids
+	Leases []Noted
+}
+
+// Noted is how long a lease had been Silent, and what it had Left until it would lapse.
+type Noted struct {
+	_            struct{} `cbor:",toarray"`
+	Incarnation  uint64
+	Left, Silent time.Duration
 }
 
 // Timers passes what is left of each lease from an epoch's writer to the next one's.

@@ -42,6 +42,8 @@ type Leases struct {
 	due     dueFlips
 	// yielding is nil unless room has been short since the last sweep.
 	yielding *heldLeases
+	// voids is as in notes.go.
+	voids uint64
 }
 
 type lease struct {
@@ -59,6 +61,8 @@ type lease struct {
 	renewedHere bool
 	// returned is set by a renewal, and cleared by a mark. So an unheard lease that has it is to be revived.
 	returned bool
+	// noted is set if it has been in a note since its last renewal.
+	noted bool
 	// among is how many instances of its service were serving when it was last heard.
 	among uint32
 	// markedEarlier is set if its silence is counted from a change of writer, though it had been marked by then.
@@ -131,7 +135,7 @@ func (l *Leases) restart(now, doubtLimit time.Duration) {
 		}
 		t.silence.Basis, t.silence.Client = silence.Guessed, client
 		t.renewer, t.renewedHere, t.returned, t.among = client.Tenant, false, false, t.serving()
-		t.markedEarlier = t.Unheard
+		t.markedEarlier, t.noted = t.Unheard, false
 	}
 	l.warning.all.anyGuessed = len(l.leases) > l.table.unheard
 	l.warning.unflooded = l.warning.all
@@ -233,6 +237,9 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 		return code
 	}
 	t := l.find(incarnation)
+	if t.noted {
+		t.noted, l.voids = false, l.voids+1
+	}
 	if t.silence.Basis != silence.Guessed {
 		arrived = max(arrived, t.silence.Heard)
 	}

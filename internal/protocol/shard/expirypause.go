@@ -183,6 +183,7 @@ func (set *Set) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
 // AnnounceHolds tells followers, which answer look-ups and watches too, where this node holds
 // expiry. It does so beside every confirmation, so that the warning is as fresh as the answer.
 func (set *Set) AnnounceHolds(e *peer.Envelope) {
+	set.announceVoids(e)
 	set.eachConfirmed(e, func(s *shard, at peer.At) {
 		if !s.IsWriter() {
 			return

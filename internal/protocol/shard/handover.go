@@ -107,6 +107,7 @@ func (s *shard) takeUpLeases() {
 	if s.Info().Open().Reason.IsHandover() && s.attested.reason == "" && s.attested.epoch+1 == s.Epoch() {
 		s.timersDue = s.attested.freshUntil()
 	}
+	s.takeUpNote()
 	s.onTimers(s.handed)
 }
 

@@ -102,6 +102,7 @@ func (s *shard) sweepLeases(now time.Duration) {
 	}
 	s.appendExpiries(s.registry.Leases.Sweep(now, reason, &s.set.expiry.evidence, s.Next()))
 	s.makeRoom()
+	s.sweepNotes(now)
 	s.failLateRenewals(now)
 	if s.registry.Leases.Suspicion() == api.HoldMassSilence {
 		s.set.host.Count(coverage.MassSilence)

@@ -146,6 +146,7 @@ func (set *Set) ReceiveBeforeLog(e *peer.Envelope) {
 	}
 	set.receiveUses(e)
 	set.noteHolds(e)
+	set.receiveNotes(e)
 }
 
 // ReceiveAfterLog takes what an envelope says of silent holders, and its lease timers.

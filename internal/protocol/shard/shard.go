@@ -51,6 +51,7 @@ type shard struct {
 	timersDue time.Duration
 	// timersAdopted counts those of the earlier writer that are dealt with.
 	timersAdopted uint64
+	notes         notes
 	// hasCrowd is set on a follower once it has taken watchers off the writer.
 	hasCrowd bool
 	// tookOver is set from when this node serves as the writer until it is none. unsettled is the hub's from then. See standby.go.

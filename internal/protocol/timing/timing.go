@@ -211,6 +211,8 @@ const (
 	// is stopping waits no longer than HandoverWait for them to be taken.
 	LongestTimersGap = time.Second
 	HandoverWait     = 2 * time.Second
+	// NoteGap is the time between a writer's notes of its silent leases. A crash forgets as much of their silence.
+	NoteGap = time.Second
 	// SilenceMemory is the least time over which a writer learns how many clients usually fall silent.
 	SilenceMemory = 10 * time.Second
 	// CrowdMemory is how long another node's word counts, that many clients are silent. Each sweep repeats it.
