@@ -2505,7 +2505,9 @@ type ListTimersResponse struct {
 	// There may be none, even if there is a next.
 	Timers []*Timer `protobuf:"bytes,1,rep,name=timers,proto3" json:"timers,omitempty"`
 	// Where to go on, or empty after the last page.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The page reflects every write that was acknowledged more than this long before it was sent.
+	StalenessMs   uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2552,6 +2554,13 @@ func (x *ListTimersResponse) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *ListTimersResponse) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
 }
 
 // A Timer is one that is pending.
@@ -6474,8 +6483,10 @@ func (x *ListPendingRequest) GetGroup() string {
 }
 
 type ListPendingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Streams       []*PendingStream       `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Streams []*PendingStream       `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Every shard's writer gave its part less than this long before the list was sent.
+	StalenessMs   uint64 `protobuf:"varint,2,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6515,6 +6526,13 @@ func (x *ListPendingResponse) GetStreams() []*PendingStream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *ListPendingResponse) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
 }
 
 type PendingStream struct {
@@ -7006,9 +7024,12 @@ type LockQueue struct {
 	Queue []*LockQueue_Holder `protobuf:"bytes,1,rep,name=queue,proto3" json:"queue,omitempty"`
 	// It reflects every change that was acknowledged more than this long before it was sent. While that is
 	// over 5 s, WatchLock repeats the queue every 2 s, and once more when it is current again.
-	StalenessMs   uint64 `protobuf:"varint,2,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalenessMs uint64 `protobuf:"varint,2,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// As in DiscoverResponse: unless it is empty, the queue may have dead contenders.
+	// WatchLock doesn't repeat the queue when only this changes.
+	ExpiryHeldReason string `protobuf:"bytes,3,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LockQueue) Reset() {
@@ -7053,6 +7074,13 @@ func (x *LockQueue) GetStalenessMs() uint64 {
 		return x.StalenessMs
 	}
 	return 0
+}
+
+func (x *LockQueue) GetExpiryHeldReason() string {
+	if x != nil {
+		return x.ExpiryHeldReason
+	}
+	return ""
 }
 
 type PutRequest struct {
@@ -9306,10 +9334,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0einclude_unsure\x18\x05 \x01(\bR\rincludeUnsureB\b\n" +
-	"\x06source\"T\n" +
+	"\x06source\"w\n" +
 	"\x12ListTimersResponse\x12*\n" +
 	"\x06timers\x18\x01 \x03(\v2\x12.tideline.v1.TimerR\x06timers\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x83\x02\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12!\n" +
+	"\fstaleness_ms\x18\x03 \x01(\x04R\vstalenessMs\"\x83\x02\n" +
 	"\x05Timer\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x13\n" +
@@ -9769,9 +9798,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"running_ms\x18\r \x01(\x04R\trunningMs\"*\n" +
 	"\x12ListPendingRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"K\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"n\n" +
 	"\x13ListPendingResponse\x124\n" +
-	"\astreams\x18\x01 \x03(\v2\x1a.tideline.v1.PendingStreamR\astreams\"\x97\x02\n" +
+	"\astreams\x18\x01 \x03(\v2\x1a.tideline.v1.PendingStreamR\astreams\x12!\n" +
+	"\fstaleness_ms\x18\x02 \x01(\x04R\vstalenessMs\"\x97\x02\n" +
 	"\rPendingStream\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .tideline.v1.PendingStream.StateR\x05state\x12\x16\n" +
@@ -9812,10 +9842,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"$\n" +
 	"\x0eGetLockRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\tR\x04lock\"\x99\x01\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\"\xc7\x01\n" +
 	"\tLockQueue\x123\n" +
 	"\x05queue\x18\x01 \x03(\v2\x1d.tideline.v1.LockQueue.HolderR\x05queue\x12!\n" +
-	"\fstaleness_ms\x18\x02 \x01(\x04R\vstalenessMs\x1a4\n" +
+	"\fstaleness_ms\x18\x02 \x01(\x04R\vstalenessMs\x12,\n" +
+	"\x12expiry_held_reason\x18\x03 \x01(\tR\x10expiryHeldReason\x1a4\n" +
 	"\x06Holder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\xeb\x01\n" +

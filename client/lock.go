@@ -204,9 +204,6 @@ func queueOf(contenders []Instance) (queue []Holder) {
 
 // LockQueue returns a lock's holder, and then those who wait. It is empty if the lock is free.
 func (c *Client) LockQueue(ctx context.Context, name string) ([]Holder, error) {
-	if err := api.CheckLockName(name); err != nil {
-		return nil, invalid("%v", err)
-	}
-	listing, err := c.Discover(ctx, api.QueueOf(name), DiscoverOptions{IncludeUnheard: true})
-	return queueOf(listing.Instances), err
+	state, err := c.LockState(ctx, name)
+	return state.Queue, err
 }

@@ -19,6 +19,21 @@ type LockState struct {
 	// Staleness and AsOf are as in a Listing.
 	Staleness time.Duration
 	AsOf      time.Time
+	// ExpiryHeldReason is as in a Listing: unless it is empty, Queue may have dead contenders.
+	ExpiryHeldReason api.HoldReason
+}
+
+func lockStateOf(l Listing) LockState {
+	return LockState{Queue: queueOf(l.Instances), Staleness: l.Staleness, AsOf: l.AsOf, ExpiryHeldReason: l.ExpiryHeldReason}
+}
+
+// LockState is LockQueue, with the queue's age and any warning. It is linearizable.
+func (c *Client) LockState(ctx context.Context, name string) (LockState, error) {
+	if err := api.CheckLockName(name); err != nil {
+		return LockState{}, invalid("%v", err)
+	}
+	listing, err := c.Discover(ctx, api.QueueOf(name), DiscoverOptions{IncludeUnheard: true})
+	return lockStateOf(listing), err
 }
 
 // WatchLockState yields a lock's state now and after it changes, as to follow an election. While that is over
@@ -36,8 +51,7 @@ func (c *Client) WatchLockState(ctx context.Context, name string) iter.Seq2[Lock
 		}
 		defer view.Close()
 		for changed := view.Changed(); cmp.Or(view.Err(), ctx.Err()) == nil; changed = view.Changed() {
-			listing := view.ListingWithUnheard()
-			state := LockState{Queue: queueOf(listing.Instances), Staleness: listing.Staleness, AsOf: listing.AsOf}
+			state := lockStateOf(view.ListingWithUnheard())
 			for due := true; due; due = state.awaitRepeat(ctx, view, changed) {
 				if !yield(state, nil) {
 					return
@@ -62,12 +76,12 @@ func (s *LockState) awaitRepeat(ctx context.Context, view *View, changed <-chan 
 		case <-time.After(wait):
 		}
 		view.mu.Lock()
-		asOf, same := view.asOf, view.changed == changed && view.err == nil
+		asOf, held, same := view.asOf, view.held, view.changed == changed && view.err == nil
 		view.mu.Unlock()
 		if !same || ctx.Err() != nil {
 			return false
 		}
-		s.AsOf, s.Staleness = asOf, time.Since(asOf)
+		s.AsOf, s.Staleness, s.ExpiryHeldReason = asOf, time.Since(asOf), held
 		if wasStale || s.Staleness >= LockStaleAfter {
 			return true
 		}

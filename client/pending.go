@@ -8,7 +8,8 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// Pending lists a group's streams with unacknowledged events: the api.MaxPending oldest, in that order. It needs cluster version 4.
+// Pending lists a group's streams with unacknowledged events: the api.MaxPending oldest, in that order. It is no
+// staler than the call, and needs cluster version 4.
 //
 // A stream counts as running from when it is sent, unless its member says that it waits, until its acknowledgement arrives.
 // So the states are right for tasks that take over about 100 ms. A member built with 0.4.0 never says that one waits.

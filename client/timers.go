@@ -131,7 +131,7 @@ type TimerPage struct {
 const defaultListedTimers = 1000
 
 // ListTimers returns a page of the pending timers. A listing has each that is pending all the while, once,
-// and none that had ended before it began. It fails if a shard that it needs doesn't answer.
+// and none that had ended before it began. No page is staler than its call. It fails if a shard that it needs doesn't answer.
 func (c *Client) ListTimers(ctx context.Context, q TimerQuery) (TimerPage, error) {
 	if err := q.check(); err != nil {
 		return TimerPage{}, err

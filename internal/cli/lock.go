@@ -84,14 +84,18 @@ func runLocked(ctx context.Context, in invocation, o client.LockOptions) error {
 }
 
 func showLock(ctx context.Context, in invocation) error {
-	queue, err := in.client.LockQueue(ctx, in.args[0])
+	state, err := in.client.LockState(ctx, in.args[0])
+	if reason := state.ExpiryHeldReason; reason != "" {
+		in.out.note("dead contenders may be listed, because %s", reason.Explain())
+	}
+	queue := state.Queue
 	if err == nil && len(queue) == 0 {
 		in.out.note("%s is free", in.args[0])
 	}
 	for i, h := range queue {
-		state := [...]string{"holds", "waits"}[min(i, 1)]
+		turn := [...]string{"holds", "waits"}[min(i, 1)]
 		line := map[string]any{"lock": in.args[0], "held": i == 0, "fencing_token": h.Token, "value": h.Value}
-		err = errors.Join(err, in.out.result(line, "%s %d %s", state, h.Token, printable(h.Value)))
+		err = errors.Join(err, in.out.result(line, "%s %d %s", turn, h.Token, printable(h.Value)))
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/feed"
 )
 
 var errNoStreams = badRequest("say which streams the group consumes: a prefix of their names, which may be empty")
@@ -47,8 +49,9 @@ func (g *Gateway) Groups(ctx context.Context, r *api.GroupsRequest) (*api.Groups
 // ListPending implements api.TidelineServer.
 func (g *Gateway) ListPending(ctx context.Context, r *api.ListPendingRequest) (*api.ListPendingResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ListPendingResponse, error) {
+		called := time.Now()
 		streams, err := c.Pending(ctx, r.Group)
-		return &api.ListPendingResponse{Streams: streams}, forbidden(err)
+		return &api.ListPendingResponse{Streams: streams, StalenessMs: feed.StalenessNow(called)}, forbidden(err)
 	})
 }
 

@@ -116,9 +116,8 @@ func (g *Gateway) Unlock(ctx context.Context, r *api.LockRequest) (*api.WriteRes
 // GetLock implements api.TidelineServer.
 func (g *Gateway) GetLock(ctx context.Context, r *api.GetLockRequest) (*api.LockQueue, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockQueue, error) {
-		called := time.Now()
-		queue, err := c.LockQueue(ctx, r.Lock)
-		return fromQueue(queue, called), err
+		state, err := c.LockState(ctx, r.Lock)
+		return fromLockState(state), err
 	})
 }
 
@@ -128,15 +127,15 @@ func (g *Gateway) WatchLock(r *api.GetLockRequest, stream api.Tideline_WatchLock
 		return guard.Gather(ctx, func(room request.Room) error {
 			c := client.OnBehalfOf(t.client, request.Origin{Room: room})
 			return watchQueue(ctx, c, guard.PassOf(ctx).Account, r.Lock, func(state client.LockState) error {
-				return stream.Send(fromQueue(state.Queue, state.AsOf))
+				return stream.Send(fromLockState(state))
 			})
 		})
 	})
 }
 
-func fromQueue(queue []client.Holder, asOf time.Time) *api.LockQueue {
-	out := &api.LockQueue{StalenessMs: feed.StalenessNow(asOf)}
-	for _, h := range queue {
+func fromLockState(state client.LockState) *api.LockQueue {
+	out := &api.LockQueue{StalenessMs: feed.StalenessNow(state.AsOf), ExpiryHeldReason: string(state.ExpiryHeldReason)}
+	for _, h := range state.Queue {
 		out.Queue = append(out.Queue, &api.LockQueue_Holder{Token: h.Token, Value: h.Value})
 	}
 	return out

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
 )
 
 // SetTimer implements api.TidelineServer.
@@ -44,10 +45,11 @@ func (g *Gateway) ListTimers(ctx context.Context, r *api.ListTimersRequest) (*ap
 		if _, named := r.Source.(*api.ListTimersRequest_Stream); named && r.GetStream() == "" {
 			return nil, badRequest("the stream's name is empty")
 		}
+		called := time.Now()
 		page, err := c.ListTimers(ctx, client.TimerQuery{
 			Prefix: r.GetPrefix(), Stream: r.GetStream(), After: r.After, Limit: int(r.Limit), IncludeUnsure: r.IncludeUnsure,
 		})
-		list := &api.ListTimersResponse{Next: page.Next}
+		list := &api.ListTimersResponse{Next: page.Next, StalenessMs: feed.StalenessNow(called)}
 		for _, t := range page.Timers {
 			list.Timers = append(list.Timers, &api.Timer{
 				Stream: t.Stream, Id: t.ID, AtMs: t.At.UnixMilli(), Data: t.Data, Headers: t.Headers, Revision: t.Revision, Unsure: t.Unsure,

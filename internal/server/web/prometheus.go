@@ -11,12 +11,19 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // discoveryTimeout is well within Prometheus's default of a minute between refreshes.
 const discoveryTimeout = 10 * time.Second
+
+// A list for Prometheus can't say how stale it is, so none is sent that is over stalestTargetsMs.
+// A request may allow half of that, which leaves the rest for the look-up.
+const stalestTargetsMs = 10_000
 
 var notInLabelNames = regexp.MustCompile(`[^a-zA-Z0-9_]`)
 
@@ -40,12 +47,19 @@ func (rs *routes) servePrometheus(w http.ResponseWriter, r *request) error {
 	if request.Since != "" {
 		return invalid(errors.New("a list for Prometheus must be whole: leave out since"))
 	}
+	request.MaxStalenessMs = min(request.MaxStalenessMs, stalestTargetsMs/2)
 	ctx, cancel := context.WithTimeout(r.ctx, discoveryTimeout)
 	defer cancel()
 	var targets json.RawMessage
+	var stalenessMs uint64
 	err := r.pass.Call(ctx, rs.service, calls.Of(api.Tideline_Discover_FullMethodName), request, func(answer any) {
-		targets, _ = json.Marshal(targetsOf(answer.(*api.DiscoverResponse))) // Strings always encode.
+		listing := answer.(*api.DiscoverResponse)
+		targets, _ = json.Marshal(targetsOf(listing)) // Strings always encode.
+		stalenessMs = listing.StalenessMs
 	})
+	if err == nil && stalenessMs > stalestTargetsMs {
+		return status.Errorf(codes.Unavailable, "the list may be %d ms stale, which is too much for Prometheus: try again", stalenessMs)
+	}
 	if err == nil {
 		writeJSON(w, http.StatusOK, targets)
 	}
