@@ -15,16 +15,15 @@ import (
 // In these stories a stranger or a tenant takes what is meant for others.
 
 func TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting(t *testing.T) {
-	if knownbug.Expect(t, "handshakes-stop-all-expiry", `the dead lease has not expired`) {
-		return
-	}
 	const awayAfter = 6 * time.Second
 	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
 	s.WaiveLost() // The checkers know nothing of handshakes.
 	s.client.Register(billing, "dead", time.Second).Must()
 	s.Writer(0).HandshakeLag = time.Second
-	s.Run(20 * awayAfter)
-	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
+	s.Run(awayAfter)
+	s.expectList(s.unheardIn(billing), "dead")
+	s.Run(awayAfter)
+	s.expectList(s.client.Discover(billing))
 }
 
 func TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService(t *testing.T) {
