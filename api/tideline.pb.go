@@ -2992,8 +2992,9 @@ type Event struct {
 	WasParked *bool `protobuf:"varint,75,opt,name=was_parked,json=wasParked,proto3,oneof" json:"was_parked,omitempty"`
 	// Only from Consume: 1, and one more for each time that this event has failed.
 	Attempt *uint32 `protobuf:"varint,76,opt,name=attempt,proto3,oneof" json:"attempt,omitempty"`
-	// With APPENDED: when the shard's writer took it, in Unix milliseconds by that machine's clock. It never
-	// goes back within a shard. It is 0 for an event from before cluster version 2.
+	// With APPENDED: when the shard's writer took it, in Unix milliseconds by that machine's clock, or by the
+	// members' median if that is over 30 s away. It never goes back within a shard.
+	// It is 0 for an event from before cluster version 2.
 	TimeMs int64 `protobuf:"varint,13,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Only over HTTP: time_ms again, in RFC 3339.
 	Time    string            `protobuf:"bytes,31,opt,name=time,proto3" json:"time,omitempty"`

@@ -285,7 +285,7 @@ type TidelineClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
 	// Consume is one member of a consumer group, which it creates if need be. The members share the
 	// streams under a prefix: each goes to one at a time, in order, and at least once. There are two rules:
-	//  1. Acknowledge every batch, at the same node. One without events is to be acknowledged at once.
+	//  1. Acknowledge every batch. Its own node saves a hop. One without events is to be acknowledged at once.
 	//  2. Work on a batch only while the last Acknowledge's valid_ms has not run out.
 	//
 	// If the call ends or an Acknowledge fails, call any node with resume, and go on working while valid_ms lasts.
@@ -1000,7 +1000,7 @@ type TidelineServer interface {
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
 	// Consume is one member of a consumer group, which it creates if need be. The members share the
 	// streams under a prefix: each goes to one at a time, in order, and at least once. There are two rules:
-	//  1. Acknowledge every batch, at the same node. One without events is to be acknowledged at once.
+	//  1. Acknowledge every batch. Its own node saves a hop. One without events is to be acknowledged at once.
 	//  2. Work on a batch only while the last Acknowledge's valid_ms has not run out.
 	//
 	// If the call ends or an Acknowledge fails, call any node with resume, and go on working while valid_ms lasts.

@@ -1,6 +1,6 @@
 # A Go client's own uploads cost it its leases on a slow link with a deep queue
 
-**Open.** Rank 305: A Go client whose own large appends fill a slow link, so that a round trip takes over a sixth of a lease's TTL, can lose that lease. Give it a longer TTL, or a linger.
+**Open.** Rank 211: A Go client whose own large appends fill a slow link, so that a round trip takes over a sixth of a lease's TTL, can lose that lease. Give it a longer TTL, or a linger.
 
 **Found by** an independent test of the clients.
 

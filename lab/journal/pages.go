@@ -117,7 +117,7 @@ func knownIssues(bugs []Entry) string {
 				fmt.Fprintf(&list, "- %s ([Details](../journal/bugs/%s.md))\n", relink.Replace(e.Issue), e.Name)
 			}
 		}
-		page += section(heading, cmp.Or(list.String(), "None is known.\n"))
+		page += section(heading, cmp.Or(list.String(), "None has a test. See [those without one](#not-yet-shown-by-a-test).\n"))
 	}
 	return page
 }

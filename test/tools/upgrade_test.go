@@ -13,25 +13,42 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
-// lastRelease is the commit whose nodes can run beside today's. The test needs a clone that has it.
-const lastRelease = "5a5ee95c"
+// A release's nodes can run beside today's. The tests need a clone that has its commit.
+type release struct {
+	commit         string
+	clusterVersion int
+}
 
-// buildLastRelease returns a copy of its source, with its programs in bin.
-func buildLastRelease(t *testing.T) (repo string) {
+var beforeTimers, lastRelease = release{"5a5ee95c", 3}, release{"093b2f7d", 4}
+
+func withEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, r := range []release{beforeTimers, lastRelease} {
+		t.Run(r.commit, func(t *testing.T) { test(t, r) })
+	}
+}
+
+// build returns a copy of the release's source, with its programs in bin.
+func (r release) build(t *testing.T) (repo string) {
 	repo = t.TempDir()
-	run(t, "env", script(".", `git archive `+lastRelease+` | tar -x -C "$REPO"
+	run(t, "env", script(".", `git archive `+r.commit+` | tar -x -C "$REPO"
 		go build -C "$REPO" -trimpath -o bin/ ./cmd/tideline ./lab/audit`, "REPO="+repo)...)
 	return repo
 }
 
 func TestTheLastReleasesClientsKeepEveryPromiseThroughARollingUpgrade(t *testing.T) {
-	repo := buildLastRelease(t)
-	conform(t, install(t, repo, builtPackage),
-		"-upgrade-from", filepath.Join(repo, "bin/tideline"), "go='"+filepath.Join(repo, "bin/audit")+"' go-driver")
+	withEachRelease(t, func(t *testing.T, r release) {
+		repo := r.build(t)
+		conform(t, install(t, repo, builtPackage),
+			"-upgrade-from", filepath.Join(repo, "bin/tideline"), "go='"+filepath.Join(repo, "bin/audit")+"' go-driver")
+	})
 }
 
 func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) {
-	released, today := filepath.Join(buildLastRelease(t), "bin/tideline"), clustertest.Binary(t)
+	withEachRelease(t, checkGoingBack)
+}
+
+func checkGoingBack(t *testing.T, r release) {
+	released, today := filepath.Join(r.build(t), "bin/tideline"), clustertest.Binary(t)
 	installed := filepath.Join(t.TempDir(), "tideline")
 	check(t, os.Symlink(released, installed))
 	c, err := localcluster.New(localcluster.Config{Binary: installed, Dir: t.TempDir(), Shards: 1})
@@ -54,7 +71,7 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 	for i, binary := range []string{today, released, today} {
 		restartWith(binary)
 		check(t, c.WaitRepaired(t.Context()))
-		await(t, tideline("status"), "cluster version 3")
+		await(t, tideline("status"), fmt.Sprint("cluster version ", r.clusterVersion))
 		events = append(events, fmt.Sprint("event-", i))
 		run(t, installed, "append", "orders", events[i], "--addr", strings.Join(c.Addrs(), ","))
 		await(t, tideline("read", "orders"), events...)
@@ -80,8 +97,8 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 	}, "most have refused: true")
 }
 
-func TestTheLastReleaseTakesOnlyBackupsWithoutTimers(t *testing.T) {
-	released, today := filepath.Join(buildLastRelease(t), "bin/tideline"), clustertest.Binary(t)
+func TestAReleaseFromBeforeTimersTakesOnlyBackupsWithoutThem(t *testing.T) {
+	released, today := filepath.Join(beforeTimers.build(t), "bin/tideline"), clustertest.Binary(t)
 	c, file := startCluster(t), filepath.Join(t.TempDir(), "backup")
 	run(t, released, "backup", file, "--addr", c.addr)
 	run(t, today, "backup", file, "--addr", c.addr)
