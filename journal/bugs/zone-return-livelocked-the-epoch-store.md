@@ -33,6 +33,8 @@ Nothing here needs a cluster version. An older node ignores that a question is b
 | the first four rows | 1,952 ms | 0 | not within 25 s |
 | all six | 820 ms | 0 | after 10 s |
 
+Two more runs with all six had 659 and 569 ms. A restart of all 21 nodes took 3 s. Three nodes with 8,192 shards, whose rate had fallen to a sixth after restarts, kept their 2,000 appends a second. It has not been run with a core for each node, or on separate machines.
+
 **Cost.** A close that arrives while another entry is being committed waits for that commit. A repeat whose first sending was really lost comes up to half of the wait so far later. With 2,048 shards, a node that is cut off from the leader learns of a second change of the map up to 400 ms later.
 
 **Why the simulator missed it.** It had at most 16 nodes, and its finite CPUs paid for a proposal and not for its parts, and hardly for a map. `StoreCosts` charges for both.
