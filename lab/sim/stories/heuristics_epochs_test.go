@@ -150,6 +150,7 @@ func TestEachNodeProposesItsClosesTogether(t *testing.T) {
 	s.Run(5 * time.Millisecond)
 
 	version := s.Map().Version
+	proposed := s.overhear(func(m sim.Message) bool { return proposals(m) && len(m.Proposals[0].Command.Closes) > 0 })
 	dead.Crash()
 	s.untilRelieved(dead)
 	s.expectReached(coverage.TailCopied)
@@ -158,6 +159,7 @@ func TestEachNodeProposesItsClosesTogether(t *testing.T) {
 		heirs[s.Writer(shard)] = true
 	}
 	atMost(s, "new maps", int(s.Map().Version-version), len(heirs))
+	atMost(s, "proposals", len(*proposed), len(heirs))
 }
 
 func TestFollowersKeepRecordsThatComeBeforeTheirEpoch(t *testing.T) {

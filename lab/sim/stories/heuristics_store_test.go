@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -104,9 +105,10 @@ func TestANodeDoesNotAskForMapsThatRaftIsBringing(t *testing.T) {
 	asks := s.overhear(all(from(distant), func(m sim.Message) bool { return m.StatusRequest != nil }))
 	for range 20 {
 		s.Run(s.Between(200*time.Millisecond, 300*time.Millisecond))
-		nothing := []peer.Proposal{{}} // Even this makes a new version of the map.
+		nothing := []peer.Proposal{{Command: shardmap.Command{Reorders: []shardmap.Reorder{{}}}}} // Even this makes a new version of the map.
 		s.Deliver(sim.Message{From: leader, To: leader, Envelope: &peer.Envelope{From: sender, MetaMessages: peer.MetaMessages{Proposals: nothing}}})
 	}
+	s.expect(s.Map().Version >= 20, "the map has only come to version %d", s.Map().Version)
 	atMost(s, "questions", len(*asks), 0)
 }
 
