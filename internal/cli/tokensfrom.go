@@ -69,7 +69,7 @@ func createTokensFrom(ctx context.Context, in invocation, path string) error {
 	}
 	// secrets has the text of each token that this run has made, or that it is made with, by its serial in the list.
 	secrets := map[uint64]string{}
-	for _, t := range wanted {
+	for n, t := range wanted {
 		options, maker := client.TokenOptions{}, client.Token{}
 		if i := slices.IndexFunc(wanted, func(m client.Token) bool { return t.Maker != 0 && m.Serial == t.Maker }); i >= 0 {
 			maker = wanted[i]
@@ -79,6 +79,7 @@ func createTokensFrom(ctx context.Context, in invocation, path string) error {
 		}
 		if !t.Expires.IsZero() && !maker.Expires.IsZero() { // It must not outlast its maker, however late the call arrives.
 			options.ExpiresAfter = min(options.ExpiresAfter, time.Until(maker.Expires)-in.config.Timeout)
+			wanted[n].Expires = time.Now().Add(options.ExpiresAfter) // Its own descendants go by this.
 		}
 		if !t.Expires.IsZero() && options.ExpiresAfter < time.Second {
 			in.out.note("Token %q has ended, and is passed over.", t.Name)
