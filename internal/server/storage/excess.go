@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// The limit gives up files and packs strictly in order of their dates, all of one date together. It never
-// passes over one that costs too much, since a later one would take newer records. That waits to be split (split.go).
+// The limit gives up files and packs strictly in order of their dates, all of one date together. It doesn't
+// pass over one that costs too much, since a later one would take newer records. That waits to be split (split.go).
 //
 // To give up a file is to give up all earlier records of its shards, in whatever files
 // they lie. Those may have later dates: a file can have records from before and after
@@ -202,6 +202,8 @@ type trim struct {
 	large float64
 	// listedTo is the last date whose packs have all been listed.
 	listedTo uint64
+	// mixedTo is the last date that a unit has had to wait for. Up to it the dates say little, so one that costs too much is passed over.
+	mixedTo uint64
 }
 
 func (l *recordLog) newTrim(kept keptShards, size, limit uint64) *trim {
@@ -251,10 +253,12 @@ func (t *trim) giveUp(units []unit) (tooLarge []unit) {
 		for _, u := range due {
 			needs := t.needs(u)
 			cost, _ := t.cost(needs, math.MaxUint64)
-			if t.over <= 0 || cost > max(t.spare, 0) {
+			switch {
+			case t.over > 0 && cost <= max(t.spare, 0):
+				t.choose(needs, cost, u)
+			case t.over <= 0 || u.written > t.mixedTo:
 				return nil
 			}
-			t.choose(needs, cost, u)
 		}
 	}
 	return nil
@@ -269,6 +273,7 @@ func (t *trim) nextDue(units []unit) (due, rest []unit) {
 			continue
 		}
 		place := sort.Search(len(units), func(i int) bool { return units[i].written > u.written })
+		t.mixedTo = max(t.mixedTo, u.written)
 		if copy(units, units[1:place]); u.written <= t.listedTo {
 			units[place-1] = u
 		} else {

@@ -43,7 +43,7 @@ func (l *layout) restart(limit int) {
 	now := l.store.Clock()
 	l.stop()
 	l.maxBytes, l.tuning.fileBytes = uint64(limit), 64<<10<<l.rng.IntN(5)
-	l.tuning.passBytes, l.tuning.packBytes, l.tuning.packAtBytes = 64<<20, 1<<(10+5*l.rng.IntN(3)), 1<<30
+	l.tuning.passBytes, l.tuning.packBytes, l.tuning.packAtBytes = 64<<20, []int64{3 << 10, 32 << 10, 1 << 20}[l.rng.IntN(3)], 1<<30
 	if l.tuning.packAfter = time.Duration(l.rng.IntN(2)) * time.Second; limit > 0 {
 		l.tuning.fileBytes, l.tuning.passBytes = int64(limit/16), int64(limit/16)
 	}
@@ -110,7 +110,9 @@ func TestTheLimitDropsNothingWhileSomethingMuchOlderStays(t *testing.T) {
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l := &layout{machine: newMachine(t, func(m *machine) { m.rng, m.tuning.gatherBytes = rand.New(rand.NewPCG(seed, 0)), 1<<20 })}
+			l := &layout{machine: newMachine(t, func(m *machine) {
+				m.rng, m.tuning.gatherBytes, m.tuning.tick = rand.New(rand.NewPCG(seed, 0)), 1<<20, 5*time.Millisecond
+			})}
 			l.restart(0)
 			l.write(1500 << 10)
 			if l.rng.IntN(3) == 0 {
