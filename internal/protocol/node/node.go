@@ -105,11 +105,12 @@ func New(given Config, w World) *Node {
 	n.clock = wallclock.New(n.host, w.TimeOfDay)
 	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
 	n.host.TimeOfDay = n.clock.Now
+	n.host.LatestUnixMs = n.clock.Latest
 	n.host.Latency = latency.New(latency.World{Now: w.Now, TimeOfDay: n.clock.Now, Arrived: w.Arrived, TenantName: n.tenantName, Log: w.LogSlow})
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, WriterZones: c.Tuning.WriterZones, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
 	n.roll = silence.NewRoll(n.host, n.detector)
 	n.targets = relay.NewTargets(n.host, n.acceptForwarded, w.Inflow)
 	n.makeRelay(w)
@@ -233,6 +234,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 func (n *Node) Disconnected(addr string) {
 	if n.log != nil {
 		n.detector.Disconnected(addr)
+		n.roll.Refused(addr)
 		n.targets.Disconnected(addr)
 		n.toRelay(func() { n.relaying.relay.Disconnected(addr) })
 	}
