@@ -239,13 +239,14 @@ func (d *Detector) NoteSync(began time.Duration) {
 
 // testDisk measures an idle disk while any node's is slow. Otherwise one that has lost its
 // work would seem slow for ever, and one that never had any would seem fast.
+// So would an overloaded node stay so, since the mean time of its syncs falls only with further ones.
 func (d *Detector) testDisk(now time.Duration) {
 	if d.testingDisk || now-d.syncedAt < timing.Sweep {
 		return
 	}
 	// Verdicts are sticky, so another node may find this disk stuck though this one finds no fault anywhere.
 	maySeemStuck := d.load.Syncing() > timing.UselessSync/2
-	if !maySeemStuck && !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk || m.Fault == health.Stuck }) {
+	if !maySeemStuck && !d.load.Overloaded() && !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk || m.Fault == health.Stuck }) {
 		return
 	}
 	d.testingDisk = true

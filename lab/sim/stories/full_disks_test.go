@@ -85,3 +85,20 @@ func TestDeletedEventsPushOutNoLiveOnes(t *testing.T) {
 	s.Run(5 * time.Second)
 	s.expect(len(s.client.Read("oldest")) == 20, "%d of 20 old events are left", len(s.client.Read("oldest")))
 }
+
+func TestAnIdleClusterIsNotOverloadedAfterItsDisksHaveStalled(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for _, n := range s.Nodes {
+		n.StallDisk()
+	}
+	stalled := s.client.Append(orders, "stalled")
+	s.Run(5 * time.Second)
+	for _, n := range s.Nodes {
+		n.ResumeDisk()
+	}
+	stalled.Wait()
+	s.Run(10 * time.Second)
+	said := s.overhear(func(m sim.Message) bool { return heartbeats(m) && m.Heartbeat.Health.Overloaded })
+	s.Run(time.Second)
+	atMost(s, "heartbeats that told of overload", len(*said), 0)
+}
