@@ -371,7 +371,9 @@ type GroupRef struct {
 	// With the same two: only those at these offsets, which the client has listed. A late request then passes over what was parked since.
 	Listed []uint64 `protobuf:"varint,20,rep,packed,name=listed,proto3" json:"listed,omitempty"`
 	// In a Subscribe: how often the member has been resumed, as under TermKey in its registration.
-	Term          uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
+	// With "group.lag": this is part of the call that has defined the generation. If that starts at the oldest event, what is gone by now is no gap.
+	FixesStart    bool `protobuf:"varint,22,opt,name=fixes_start,json=fixesStart,proto3" json:"fixes_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *GroupRef) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *GroupRef) GetFixesStart() bool {
+	if x != nil {
+		return x.FixesStart
+	}
+	return false
 }
 
 // The result of "group.parked". That of "group.lag" is one shard's GroupLag.
@@ -984,7 +993,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\rnot_before_ms\x18= \x01(\x03R\vnotBeforeMs\x12)\n" +
 	"\x11new_not_before_ms\x18> \x01(\x03R\x0enewNotBeforeMs\"H\n" +
 	"\x10GroupDefinitions\x124\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xd2\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xf3\x01\n" +
 	"\bGroupRef\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -994,7 +1003,9 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12\x1b\n" +
 	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x16\n" +
 	"\x06listed\x18\x14 \x03(\x04R\x06listed\x12\x12\n" +
-	"\x04term\x18\x15 \x01(\x04R\x04termB\t\n" +
+	"\x04term\x18\x15 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfixes_start\x18\x16 \x01(\bR\n" +
+	"fixesStartB\t\n" +
 	"\a_offset\"@\n" +
 	"\fParkedEvents\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"F\n" +

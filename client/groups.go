@@ -154,7 +154,9 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 	}
 	// This has each shard begin, so that it notices from now on what retention removes.
 	g.Generation = ack.Offset + 1
-	switch lag, err := c.lag(ctx, g); {
+	ref := refTo(g)
+	ref.FixesStart = true
+	switch lag, err := c.lagOf(ctx, g.Name, ref); {
 	case errors.Is(err, ErrConflict): // A later reset or deletion has ended the generation.
 		return new(api.GroupLag), nil
 	case err != nil: // The command is stored, so this must not pass for a refusal.
@@ -278,8 +280,12 @@ func refTo(g *api.GroupDefinition) *api.GroupRef {
 }
 
 func (c *Client) lag(ctx context.Context, g *api.GroupDefinition) (*api.GroupLag, error) {
+	return c.lagOf(ctx, g.Name, refTo(g))
+}
+
+func (c *Client) lagOf(ctx context.Context, group string, ref *api.GroupRef) (*api.GroupLag, error) {
 	sum := new(api.GroupLag)
-	lags, err := queryEverywhere[api.GroupLag](ctx, c, api.OpGroupLag, g.Name, marshal(refTo(g)))
+	lags, err := queryEverywhere[api.GroupLag](ctx, c, api.OpGroupLag, group, marshal(ref))
 	for _, lag := range lags {
 		sum.Add(lag)
 	}

@@ -53,9 +53,22 @@ func (cl *Client) Unpark(operation string, g *api.GroupDefinition, shard record.
 // Lag waits for a group's lag in all shards.
 func (cl *Client) Lag(g *api.GroupDefinition) *api.GroupLag {
 	cl.cluster.t.Helper()
+	return cl.lag(g, refTo(g))
+}
+
+// FixStart has every shard begin a group that has just been defined, as the Go client does.
+func (cl *Client) FixStart(g *api.GroupDefinition) {
+	cl.cluster.t.Helper()
+	ref := refTo(g)
+	ref.FixesStart = true
+	cl.lag(g, ref)
+}
+
+func (cl *Client) lag(g *api.GroupDefinition, ref *api.GroupRef) *api.GroupLag {
+	cl.cluster.t.Helper()
 	sum := new(api.GroupLag)
 	for shard := range record.ShardID(cl.session.Shards()) {
-		lag, lookup := new(api.GroupLag), &api.Lookup{Filter: &api.Filter{Name: g.Name}, Command: command(api.OpGroupLag, refTo(g))}
+		lag, lookup := new(api.GroupLag), &api.Lookup{Filter: &api.Filter{Name: g.Name}, Command: command(api.OpGroupLag, ref)}
 		if err := lag.UnmarshalVT(cl.LookupWith(shard, lookup).Must().Response.Result); err != nil {
 			cl.cluster.Failf("the lag is garbled: %v", err)
 		}

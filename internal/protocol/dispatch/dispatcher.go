@@ -31,7 +31,7 @@ type dispatcher struct {
 	feed    *watch.Subscription
 	inbox   []*api.Response
 	scanned record.Offset
-	// removedBefore is what was gone when the group began at the oldest event, which is no gap. It is nil if an earlier writer saw to that.
+	// removedBefore is what was gone before the group, or nil. See start.go.
 	removedBefore *record.Removal
 	// feedGap is the number of the last gap that the feed has met.
 	feedGap uint64
@@ -80,8 +80,7 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{inherited: p.Roster, asked: map[*member]*Seat{}},
 	}
 	d.gaps, d.committedGaps, d.recapped = p.Gaps, p.Gaps, map[string]record.Offset{}
-	d.removedBefore = s.removedBefore[g.name]
-	delete(s.removedBefore, g.name)
+	d.removedBefore = g.takeStart(s)
 	if s.byGroup == nil {
 		s.byGroup = map[string]*dispatcher{}
 	}

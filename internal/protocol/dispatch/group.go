@@ -22,6 +22,7 @@ type group struct {
 	definitions, registry *follower
 	// definition is nil until it is known, and has generation 0 if there is no such group.
 	definition *api.GroupDefinition
+	start      start
 	// registered has the instances of the members' service, by name.
 	registered map[string]*member
 	roster     roster
@@ -88,8 +89,12 @@ func (g *group) define(r *api.Response) {
 	if len(versions) == 0 {
 		return
 	}
+	before := g.definition.GetGeneration()
 	g.definition = new(api.GroupDefinition)
 	mustDecode(g.definition, versions[len(versions)-1])
+	if len(r.Entries) > 0 && g.definition.Generation > before { // It would begin before its caller has asked.
+		g.fixStart(g.definition.Generation)
+	}
 	g.changed()
 }
 

@@ -30,13 +30,11 @@ type Shard struct {
 	ledger *groups.Ledger
 	// byGroup is nil until there is one.
 	byGroup map[string]*dispatcher
-	// removedBefore has that of the dispatchers whose beginnings it has proposed, until they start.
-	removedBefore map[string]*record.Removal
 }
 
 // Drive has the node dispatch for a shard whenever it is the writer.
 func (gs *Groups) Drive(id record.ShardID, log Log, hub *watch.Hub, ledger *groups.Ledger) {
-	ledger.Driver = &Shard{groups: gs, id: id, log: log, hub: hub, ledger: ledger, removedBefore: map[string]*record.Removal{}}
+	ledger.Driver = &Shard{groups: gs, id: id, log: log, hub: hub, ledger: ledger}
 }
 
 // Lead implements groups.Driver. A group is followed even without members, so that its lag is known and its deletion noticed.
@@ -56,7 +54,9 @@ func (s *Shard) Resign() {
 	gs := s.groups
 	gs.leading = slices.DeleteFunc(gs.leading, func(other *Shard) bool { return other == s })
 	s.each((*dispatcher).close)
-	clear(s.removedBefore)
+	for _, g := range gs.all {
+		delete(g.start.removed, s)
+	}
 }
 
 // Sweep implements groups.Driver.
@@ -81,7 +81,9 @@ func (s *Shard) Committed(name string, c *groups.Change, offset record.Offset) {
 
 // Replaced implements groups.Driver.
 func (s *Shard) Replaced(name string) {
-	delete(s.removedBefore, name)
+	if g := s.groups.byName[name]; g != nil {
+		delete(g.start.removed, s)
+	}
 	if d := s.byGroup[name]; d != nil {
 		d.close()
 	}
@@ -90,6 +92,9 @@ func (s *Shard) Replaced(name string) {
 // Lag implements groups.Driver. Groups.Follow has bounded the names that it is given.
 func (s *Shard) Lag(name string, ref *api.GroupRef) (*api.GroupLag, api.Code) {
 	g := s.groups.group(name)
+	if ref.FixesStart {
+		g.fixStart(ref.Generation)
+	}
 	switch {
 	case g.definitions.next < ref.Generation || !slices.Contains(s.groups.leading, s):
 		return nil, api.Code_RETRY
@@ -122,13 +127,9 @@ func (s *Shard) reconcile(g *group) (code api.Code) {
 	case g.definition == nil, p == nil && generation == 0:
 	case p != nil && !g.definitions.reaches(p.Generation): // An earlier writer knew more than this node does.
 	case generation == 0:
-		delete(s.removedBefore, g.name)
 		_, code = s.ledger.Append(g.name, &groups.Change{Drop: true})
 	case p == nil || p.Generation != generation:
-		delete(s.removedBefore, g.name)
-		if _, code = s.ledger.Append(g.name, s.beginning(g.definition)); code == api.Code_OK && len(g.definition.Start) == 0 {
-			s.removedBefore[g.name] = watch.Removed(s.log)
-		}
+		_, code = s.ledger.Append(g.name, s.beginning(g.definition))
 	case !s.ledger.AllCommitted(g.name) || !g.registry.reaches(p.Roster):
 	case len(p.Backlogs) > 0 && s.groups.loaded >= streamsPerTurn:
 		if !slices.Contains(s.groups.unloaded, g) {

@@ -65,7 +65,7 @@ type consumedShard struct {
 type fate struct {
 	handled, counted, parked, excused bool
 	failures                          uint32
-	// beforeStart says that it was gone when the group began at the oldest retained event. It is then excused too.
+	// beforeStart says that it was gone when the group was defined to start at the oldest retained event. It is then excused too.
 	beforeStart bool
 	// by is the last member that handled it.
 	by *Member
@@ -89,6 +89,7 @@ func (c *consumption) committed(e *entry) {
 		}
 		if key := (generationName{name, g.definition.Generation}); c.generations[key] == nil {
 			c.generations[key] = g
+			c.excuseWhatIsGone(g)
 		} else {
 			c.generations[key].definition = g.definition
 		}
@@ -106,6 +107,20 @@ func (c *consumption) committed(e *entry) {
 	}
 }
 
+// excuseWhatIsGone is for a generation that has just been defined.
+func (c *consumption) excuseWhatIsGone(g *generation) {
+	if len(g.definition.Start) > 0 {
+		return
+	}
+	for shard := range record.ShardID(c.Shards) {
+		for _, e := range c.from(shard, 0) {
+			if e.Record.IsOfStream() && c.isGone(e) {
+				g.fate(e).excused, g.fate(e).beforeStart = true, true
+			}
+		}
+	}
+}
+
 func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
 	s, starts := &g.shards[e.shard], g.definition.Start
 	if s.backlogs != nil {
@@ -117,13 +132,6 @@ func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
 	}
 	c.current[groupShard{g.definition.Name, e.shard}], s.scanned, s.backlogs = g, start, map[string]groups.Backlog{}
 	s.notices = map[record.Offset]bool{}
-	if len(starts) == 0 {
-		for _, old := range c.scan(g, e.shard).open {
-			if c.isGone(old) {
-				g.fate(old).excused, g.fate(old).beforeStart = true, true
-			}
-		}
-	}
 }
 
 // scan returns a group's shard, with all of its committed events.

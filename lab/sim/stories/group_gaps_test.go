@@ -120,10 +120,17 @@ func TestANewGroupHasNoGapForWhatWasGoneBeforeIt(t *testing.T) {
 			remove(s.story)
 			s.untilPurged("jobs/old/a", end)
 			s.group = s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "workers", Streams: "jobs/"})
+			s.client.FixStart(s.group)
 			k := s.join()
 			s.untilHandled(5*time.Second, "kept", 1)
 			s.AwaitConsumed(s.group)
 			s.expect(k.Gaps == 0, "its member was told of %d gaps", k.Gaps)
+
+			k.Leave()
+			s.Run(time.Second)
+			s.group = s.client.DefineGroup(api.OpResetGroup, s.group)
+			s.Run(time.Second)
+			s.expect(s.client.Lag(s.group).Gaps == 0, "a reset has counted a gap")
 		})
 	}
 }
