@@ -389,6 +389,7 @@ func (c *Cluster) observe(p *process) {
 	}
 	if m != p.seen {
 		c.observeMap(p.machine, p.seen, m)
+		p.noteDepartures(m)
 		p.seen = m
 	}
 	if c.checker.Waived() {

@@ -37,6 +37,21 @@ func (d *departures) note(reason shardmap.Reason, now time.Duration) {
 	}
 }
 
+// noteDepartures takes the map after the one that the process has seen. A node that learns of a
+// departure late can count it as a fault of its own, where the cluster's first sight of it doesn't.
+func (p *process) noteDepartures(m *shardmap.Map) {
+	if p.seen == nil || len(p.seen.Shards) != len(m.Shards) {
+		p.departures = map[int]departures{}
+		return
+	}
+	for id, s := range m.Shards {
+		if d := p.departures[id]; p.seen.Shards[id].Open().Epoch != s.Open().Epoch {
+			d.note(s.Open().Reason, p.cluster.Now())
+			p.departures[id] = d
+		}
+	}
+}
+
 // probation returns the longest that the shard may wait for a home that is well.
 func (d *departures) probation() time.Duration {
 	probation := timing.Probation
@@ -70,7 +85,13 @@ func (c *Cluster) awaitAfterProbation(what string, pending func(mayBeAway func(s
 	}
 	allowed := make([]time.Duration, len(c.departures))
 	for id, d := range c.departures {
-		allowed[id] = max(max(d.lastAt-began, 0)+d.probation()+recovery, Patience)
+		limit := func(d departures) time.Duration { return max(d.lastAt-began, 0) + d.probation() + recovery }
+		allowed[id] = max(limit(d), Patience)
+		for _, n := range c.Nodes {
+			if n.Running() {
+				allowed[id] = max(allowed[id], limit(n.process.departures[id]))
+			}
+		}
 	}
 	limits := slices.Compact(slices.Sorted(slices.Values(append(allowed, Patience))))
 	for _, limit := range limits {

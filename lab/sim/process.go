@@ -27,6 +27,8 @@ type process struct {
 	seen      *shardmap.Map // The last map shown to the checkers.
 	confirmed time.Duration // When it last got a ReadIndexAck.
 	inflows   map[*Node]*[peer.Lanes]peer.Inflow
+	// departures is as in Cluster, by when this process saw each map.
+	departures map[int]departures
 	// assured has what each home last said to this process of its history. See release.go.
 	assured map[homeOf]assurance
 	// sealedFull has each shard's latest epoch that it was asked to seal while its disk was full.
