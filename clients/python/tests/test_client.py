@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import gc
 import itertools
 import math
 import os
@@ -1257,6 +1258,20 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         async with asyncio.timeout(60):
             while sum(node.is_open for node in nodes) > 1:  # noqa: ASYNC110
                 await asyncio.sleep(0.05)
+
+    async def test_a_connection_that_is_left_closes_its_socket_without_the_garbage_collector(self):
+        gc.disable()
+        self.addCleanup(gc.enable)
+        async with contextlib.aclosing(self.client.watch(self.name, since="oldest")) as events:
+            await anext(events)
+            before = len(os.listdir("/proc/self/fd"))
+            for i in range(12):
+                (await self.client._cluster.current(math.inf)).close()
+                await self.client.append(self.name, str(i))
+                await until(events, lambda event: event.type == Event.APPENDED)
+            async with asyncio.timeout(30):
+                while len(os.listdir("/proc/self/fd")) > before + 3:  # noqa: ASYNC110
+                    await asyncio.sleep(0.05)
 
     async def test_a_slow_loop_does_not_stop_when_many_operations_complete_in_one_turn(self):
         await self.client.get(self.name)

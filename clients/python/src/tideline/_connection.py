@@ -61,6 +61,31 @@ def channel_for(interface: Any, addr: Address, config: Config, narrow: bool = Fa
     return interface.insecure_channel(target, options)
 
 
+class _Ended:
+    """Takes the place of gRPC's own part of a call that is over.
+
+    A closed channel keeps its socket until that part is freed. The tracebacks of errors and of cancelled tasks keep
+    it in cycles, which a program may not collect for hours.
+    """
+
+    # This is all that the call's cancelled tasks, and the closing of any channel, may still ask of it.
+    _channel = None
+
+    def done(self) -> bool:
+        return True
+
+    cancelled = is_locally_cancelled = done
+
+    def is_ok(self) -> bool:
+        return False
+
+    def set_internal_error(self, _: str) -> None:
+        pass
+
+
+_ENDED = _Ended()
+
+
 class Connection:
     """One connection to one node. It repeats nothing, and fails only with TidelineError."""
 
@@ -126,6 +151,7 @@ class Connection:
         finally:
             del self._calls[call]
             call.cancel()
+            call._cython_call = _ENDED
             if self._closing and not self._calls:
                 self.close()
 
