@@ -17,7 +17,7 @@
 //	log/marker, log-has-marker
 //	                        show that log/ has not been emptied (marker.go)
 //	packs/N/ID-SHARD-T.pack older records of one shard, sorted by stream (packs.go)
-//	packs/gone-ID           a pack that was deleted without room for a manifest (packgone.go)
+//	packs/gone-*            a pack that was deleted without room for a manifest (packgone.go)
 //	packs/tables/           for each shard, which packs may have each stream (packindex.go)
 //	manifest                the list of packs and tables (manifest.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
@@ -64,6 +64,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -181,7 +182,9 @@ type Store struct {
 	scrub                                        scrubState
 	janitorWake                                  signal
 	background                                   sync.WaitGroup
-	closeOnce                                    sync.Once
+	// purgesAsked counts the times that a Removal's Purged has risen, and purgesDone those that Usage has followed.
+	purgesAsked, purgesDone atomic.Uint64
+	closeOnce               sync.Once
 }
 
 var _ disk.Disk = (*Store)(nil)

@@ -128,3 +128,66 @@ func TestTheDelayOfAnEventThatIsGoneHoldsUpNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriesWriteNothingToDisksThatAreNearlyFull(t *testing.T) {
+	s := &taskStory{groupStory: beginGroup(t, sim.Config{}, 0, 2)}
+	s.everyHandler(func(b *clientcore.Batch) (time.Duration, int) {
+		_, n := failsOnPoison(b)
+		return 30 * time.Millisecond, n
+	})
+	for _, k := range s.members {
+		k.RetryAfter, k.Concurrency = 200*time.Millisecond, 1
+	}
+	s.appendToAll("poison")
+	for _, n := range s.Nodes {
+		n.FillDisk()
+	}
+	s.Run(5 * time.Second)
+	before := s.progressRecords()
+	s.Run(20 * time.Second)
+	s.expect(s.progressRecords() == before, "the group has written %d records", s.progressRecords()-before)
+
+	for _, n := range s.Nodes {
+		n.ResumeDisk()
+	}
+	s.Run(2 * time.Second)
+	s.Writer(0).Crash()
+	s.everyHandler(func(b *clientcore.Batch) (time.Duration, int) {
+		s.expect(b.Failures > 10, "only %d failures were saved once there was room", b.Failures)
+		return time.Millisecond, 1
+	})
+	s.AwaitConsumed(s.group)
+}
+
+func TestAFailureThatANewWriterLacksIsCountedWithTheNext(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	var began []time.Duration
+	k := s.members[0]
+	k.RetryAfter = time.Millisecond
+	k.Handle = func(b *clientcore.Batch) (time.Duration, int) {
+		s.expect(int(b.Failures) == len(began), "try %d came with %d failures", len(began)+1, b.Failures)
+		if began = append(began, s.Now()); len(began) < 3 {
+			return time.Millisecond, 0
+		}
+		return 2 * time.Second, 0
+	}
+	s.producer.Append(job(0), "bad")
+	s.RunUntil(time.Second, func() bool { return len(began) == 3 })
+	s.Writer(0).Crash() // It has saved only the first failure.
+	k.RetryAfter = 5 * time.Second
+	s.RunUntil(8*time.Second, func() bool { return len(began) == 4 })
+}
+
+func TestADelayThatAFullDiskHasNotSavedOutlivesItsWriter(t *testing.T) {
+	s := beginFailures(t, sim.Config{}, 0)
+	s.offer("bad", 3*time.Second)
+	for _, n := range s.Nodes {
+		n.FillDisk()
+	}
+	s.k.RetryAfter = time.Minute
+	s.Run(30 * time.Second)
+	s.expectTries("bad", 2)
+	s.Writer(0).Crash()
+	s.Run(25 * time.Second)
+	s.expectTries("bad", 2)
+}
