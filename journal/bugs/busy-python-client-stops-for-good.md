@@ -13,6 +13,8 @@
 | Threads that read with the blocking API | [Tried before](busy-python-loop-cannot-append.md). Programs crashed as they exited. |
 | grpc.aio on a thread and loop of its own | Reasoned. Every call would cross threads twice, and a program that uses grpc.aio itself would still fill the socket. |
 
+The first form called gRPC's handler until that raised for an empty socket. With grpcio 1.83 it doesn't raise, and 4,200 watches then took minutes to start. The reader now counts the bytes first.
+
 **Cost.** It uses two private names of grpcio, and does nothing if it can't find them. The tests then fail. A slow loop is held up by a fiftieth of its lag, at most 5 ms, for each read that finds nothing.
 
 **Tests.** `test_a_slow_loop_does_not_stop_when_many_operations_complete_in_one_turn` and `test_a_slow_loop_reads_many_messages_in_one_turn`.

@@ -14,6 +14,6 @@
 | Cancel from the thread that renews | `Task.cancel` isn't safe from another thread, and it needs the interpreter's lock. |
 | Step the body's coroutine ourselves | It takes the task away from asyncio, and from libraries that inspect it. |
 
-**Cost.** One more Python call for each of the loop's callbacks, while a lock is held or a handler runs. A loop whose class takes no attributes has only the timer. asyncio's own take them.
+**Cost.** One more Python call for each of the loop's callbacks, while a lock is held or a handler runs. A member whose handlers do nothing went from about 99,000 events a second to 75,000, with the other changes to members. A loop whose class takes no attributes has only the timer. asyncio's own and uvloop's take them.
 
 **Test.** `test_exclusive_work_begins_no_step_after_one_that_has_outlasted_its_lease`, for locks and handlers, alone, in `gather` and in three nested task groups.

@@ -50,6 +50,9 @@ type member struct {
 	mu      sync.Mutex
 	batches map[uint64]*client.Batch
 	excess  int
+	size    batchSize
+	// sent has each batch of this call that has had no acknowledgement.
+	sent    map[uint64]sentBatch
 	silence *time.Timer
 	// mayWork is set once the caller may have begun some batch: it has acknowledged, or has come from another call.
 	mayWork bool
@@ -122,7 +125,7 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 	})
 	m := &member{
 		limits: limits{batches: r.MaxBatches, events: r.MaxEvents, bytes: r.MaxBytes}, term: r.Resume.GetTerm(), end: end, mayWork: r.Resume != nil,
-		batches: map[uint64]*client.Batch{},
+		batches: map[uint64]*client.Batch{}, sent: map[uint64]sentBatch{},
 	}
 	c = client.OnBehalfOf(c, request.Origin{Meter: meter})
 	if r.Resume != nil {
@@ -187,7 +190,10 @@ func (m *member) take(ctx context.Context, id uint64) (*client.Batch, *api.Batch
 	case <-ctx.Done():
 		return nil, new(api.Batch), ctx.Err()
 	}
-	b, err := m.Next(ctx, int(cmp.Or(m.limits.events, defaultBatchEvents)))
+	m.mu.Lock()
+	most := m.size.within(int(cmp.Or(m.limits.events, defaultBatchEvents)))
+	m.mu.Unlock()
+	b, err := m.Next(ctx, most)
 	if err != nil {
 		<-m.room
 		return nil, new(api.Batch), err
@@ -199,7 +205,7 @@ func (m *member) take(ctx context.Context, id uint64) (*client.Batch, *api.Batch
 		b.Release(0)
 		return nil, new(api.Batch), context.Cause(ctx)
 	}
-	m.batches[id] = b
+	m.batches[id], m.sent[id] = b, sentBatch{len(b.Events), time.Now()}
 	return b, message, nil
 }
 
@@ -304,17 +310,24 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		if b := m.batches[id]; b != nil {
 			how(b)
 			delete(m.batches, id)
+			delete(m.sent, id)
 			m.freeSlot()
 		}
 	}
 	for _, f := range r.Failures {
 		if f.Interrupted {
-			settle(f.Id, func(b *client.Batch) { b.Release(int(f.Handled)) })
+			settle(f.Id, func(b *client.Batch) {
+				b.Release(int(f.Handled))
+				m.size.givenBack(int(f.Handled))
+			})
 		} else {
 			settle(f.Id, func(b *client.Batch) { b.Fail(int(f.Handled), failureOf(f)) })
 		}
 	}
 	for _, id := range r.Ids {
+		if sent, ok := m.sent[id]; ok {
+			m.size.acknowledged(sent.events, time.Since(sent.at))
+		}
 		settle(id, (*client.Batch).Ack)
 	}
 	return true

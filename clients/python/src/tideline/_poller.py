@@ -10,10 +10,11 @@ grpcio has no public way to its poller. If a release has moved that, calls work 
 import asyncio
 import contextlib
 import gc
+import socket
 import threading
 import time
 import types
-from collections.abc import Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator
 from functools import partial
 from time import monotonic
 from typing import Any, TypeVar
@@ -36,7 +37,7 @@ class Poller:
     def __init__(self, pace: Pace) -> None:
         self._pace = pace
         self._hurry_until = 0.0
-        self._handle_events: Any = None
+        self._drain: Callable[[], None] | None = None
         loop = asyncio.get_running_loop()
         for thread in threading.enumerate():
             queue: Any = getattr(getattr(thread, "_target", None), "__self__", None)
@@ -44,14 +45,14 @@ class Poller:
                 continue
             for bound in (one[loop] for one in gc.get_referents(queue) if isinstance(one, dict) and loop in one):
                 with contextlib.suppress(AttributeError, NotImplementedError):  # On Windows, no socket is used.
-                    handle_events = partial(queue._handle_events, loop)
-                    loop.add_reader(bound.read_socket, _drain, handle_events)
-                    self._handle_events = handle_events
+                    drain = partial(_drain, bound.read_socket, partial(queue._handle_events, loop))
+                    loop.add_reader(bound.read_socket, drain)
+                    self._drain = drain
 
     @types.coroutine
     def hurry(self, step: Coroutine[Any, Any, T]) -> Generator[Any, None, T]:
         """Awaits a call's read or write. On a slow loop, one that completes at once takes no turn."""
-        if self._pace.lag < SLOW_LAG or not self._handle_events:
+        if self._pace.lag < SLOW_LAG or not self._drain:
             return (yield from step.__await__())
         try:
             future = step.send(None)
@@ -71,16 +72,16 @@ class Poller:
 
     def _completes(self, future: asyncio.Future[Any]) -> bool:
         deadline = min(monotonic() + min(WAIT_SHARE * self._pace.lag, LONGEST_WAIT), self._hurry_until)
-        while not future.done() and monotonic() < deadline:
+        while self._drain and not future.done() and monotonic() < deadline:
             time.sleep(0.00005)
-            _drain(self._handle_events)
+            self._drain()
         return future.done()
 
 
-def _drain(handle_events: Any) -> None:
-    """Each call reads one byte, and completes the futures of all operations that have ended."""
+def _drain(wakeups: socket.socket, handle_events: Callable[[], object]) -> None:
+    """Each call of `handle_events` reads one byte. Only some releases raise if there is none, so this counts them."""
     try:
-        for _ in range(MOST_BYTES):
+        for _ in wakeups.recv(MOST_BYTES, socket.MSG_PEEK):
             handle_events()
     except BlockingIOError:
         pass
