@@ -18,4 +18,4 @@ A note must never outlive an acknowledged renewal. So the renewal of a noted lea
 
 A TTL still starts afresh if the lease was silent for under half of it, if a follower fails with the writer, beyond 1,024 silent leases in a shard, or if a noted lease was renewed in the last second. A marked lease's linger or hold starts afresh too. The guarantees allow all of those.
 
-**Tests.** `TestCrashesInARowDoNotAddUpForADeadLease` and `TestAVoidNoteIsReplacedAndItsCountIsNotSentForEver`. `TestANoteIsVoidOnceEitherFollowerHasConfirmedARenewal` finds an early expiry if either count, or the boot, is ignored.
+**Tests.** `TestCrashesInARowDoNotAddUpForADeadLease` and `TestAVoidNoteIsReplacedAndItsCountIsNotSentForEver`. `TestANoteIsVoidOnceEitherFollowerHasConfirmedARenewal` finds an early expiry if either count, or the boot, is ignored. `lab/model/notes` checks the rule in every state of one lease, with six flaws. It was written after the code.

@@ -16,6 +16,8 @@ import (
 // the notes have been voided. So a note is true if neither follower has been told a higher count than
 // it has. The new writer is one of them, and asks the other, which answers only once it has left
 // the epoch and only in the boot that followed it. Without that answer, the note is not used.
+//
+// lab/model/notes has a model of these rules. Change that first.
 
 // notes is a shard's part in that.
 type notes struct {

@@ -19,12 +19,13 @@ import (
 	"github.com/harborline/tideline/lab/model/groups"
 	"github.com/harborline/tideline/lab/model/histories"
 	"github.com/harborline/tideline/lab/model/leaps"
+	"github.com/harborline/tideline/lab/model/notes"
 	"github.com/harborline/tideline/lab/model/quota"
 	"github.com/harborline/tideline/lab/model/recovery"
 	"github.com/harborline/tideline/lab/model/restart"
 )
 
-var searches = slices.Concat(restart.Searches, recovery.Searches(), authority.Searches, eras.Searches, finish.Searches, groups.Searches, histories.Searches, leaps.Searches, quota.Searches)
+var searches = slices.Concat(restart.Searches, recovery.Searches(), authority.Searches, eras.Searches, finish.Searches, groups.Searches, histories.Searches, leaps.Searches, notes.Searches, quota.Searches)
 
 func main() {
 	list := flag.Bool("list", false, "print the names of the searches, and run none")
