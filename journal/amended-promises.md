@@ -291,3 +291,19 @@ No numbered line changed. The guarantees said that a shard serves while two of i
 - **Old:** Holders that are cut off with a minority keep their leases for `--away-after`, or the linger that they state.
 - **New:** The same, but when a shard's room is short, marked leases without a linger give way to new writes, the longest silent first.
 - **Why:** it was asked that [held leases never cause a refusal](bugs/dead-held-leases-fill-a-shard.md), and that the cost be recorded here. A stated linger is kept as before.
+
+## 139 and 257: an upgrade finishes by itself
+
+- **Old:** Until `upgrade finish`, each node can go back.
+- **New:** The cluster finishes by itself once every member has run the new release for 10 minutes, unless a node has `--hold-upgrade`.
+- **Why:** it was asked that [an upgrade which nobody finishes](bugs/unfinished-upgrade-stays-unsafe.md) not stay unsafe.
+
+## A deletion's 30 minutes under `--max-bytes`
+
+- **Old:** Groups and readers of a prefix get removed events for at least 30 minutes.
+- **New:** The same, but `--max-bytes` purges removed events that take an eighth of it before it drops live ones. Those readers then get a resync.
+- **Why:** it was asked that [deleted events push out no live ones](bugs/deleted-events-push-out-live-ones.md).
+
+## 156 and 160: failures on a nearly full disk
+
+The words stand, and are broken there: only an event's first failure is saved, and no stream is lent, so that [a failing group spares the reserve](bugs/failing-group-uses-up-a-disks-reserve.md). An independent review calls that an open bug. It suggests that members keep their counts until these are committed, and that streams without failures be lent.

@@ -23,8 +23,7 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 - A cursor can get a needless resync after two restores into more shards, and repeats events if 0.2.0's client made it after a move. ([Details](../journal/bugs/twice-resharded-cursor-repeats.md))
 - A new group can count a gap that is none, if its writer changes before it has read past deleted streams. ([Details](../journal/bugs/groups-count-gaps-that-are-none.md))
 - On overloaded nodes, a dead member's acknowledged events of the last seconds come again. ([Details](../journal/measurements/starved-holders-and-nodes.md))
-- In a full shard or on a nearly full disk, a failover can forget how often an event has failed, and its delay if its member has ended too. ([Details](../journal/bugs/failing-group-uses-up-a-disks-reserve.md))
-- An append with a bare idempotency key that arrives over two minutes late is stored twice. ([Details](../journal/bugs/late-bare-key-is-a-second-copy.md))
+- In a full shard or on a nearly full disk, a failover can forget how often an event has failed, and its delay if its member has ended too. Waiting streams don't move to free members there. ([Details](../journal/bugs/failing-group-uses-up-a-disks-reserve.md))
 - A write that was given up can still take a free name, and so bring back what was deleted since. With `force` it undoes later writes. ([Details](../journal/bugs/late-put-undoes-the-next.md))
 - A timer fires again, or though it was cancelled, if a recovery or a restore lost its end. Over HTTP without `seen`, a late setting can bring one back. ([Details](../journal/timers.md))
 - If its producer dies in mid-line, `tideline append` stores the cut line as if whole. ([Details](../journal/bugs/append-stored-half-its-input.md))
@@ -56,6 +55,7 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 - A writer that loses both followers needs its witness too, or its shard waits for a follower. ([Details](../journal/agreed-takeover.md))
 - In a namespace that trims at its quota, a deletion can wait for seconds, or for a quorum. Quotas can also miscount by up to an eighth after a restart of all nodes. ([Details](../journal/removals-and-a-quotas-trim.md))
 - A handler that never returns holds its stream for good. ([Details](../journal/bugs/event-that-crashes-its-member-is-never-parked.md))
+- Clients that return from a long outage, or begin together in thousands, can wait for over 10 s. A zone's return on nearly full links holds appends for seconds.
 - Clusters with no CPU to spare, relayed clients on small machines, and loads of several times the reference have waits of seconds or collapse. ([Details](../docs/performance.md#separate-machines))
 - A second silence of a node, a stall of every disk, a herd of watchers and a repair over a longer route all take longer than their aims, untraced. ([Details](../journal/the-longer-failover.md))
 - On a full link, a watcher that waits for its snapshot can hear nothing for slightly longer than the interval of progress marks. After an overload, shedding can go on for some seconds. ([Details](../journal/bugs/shed-after-the-overload.md))

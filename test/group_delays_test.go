@@ -46,3 +46,23 @@ func TestTheDelayThatABatchAsksForHoldsForEachOfItsStreams(t *testing.T) {
 	c.start("consume", "g", "--streams", "s", "--", "sh", "-c", command)
 	c.expectFailing("g", 2)
 }
+
+func TestABatchThatAsksForADelayParksNoGoodEvent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Shards: 1})
+	own := c.ownClient()
+	check(t, errOf(own.Append(deadline(t), "s1", []byte("good"), []byte("bad"), []byte("good"))))
+	c.run("group", "create", "g", "--streams", "s", "--park-after", "1")
+	const command = `grep -q bad || exit 0; echo 1h >$TIDELINE_RETRY_AFTER_FILE; exit 1`
+	c.start("consume", "g", "--streams", "s", "--", "sh", "-c", command)
+	var parked uint64
+	eventually(t, "the group is done", func() bool {
+		status, err := own.GroupStatus(deadline(t), "g")
+		check(t, err)
+		parked = status.Lag.Parked
+		return parked > 0 && status.Lag.Events == 0
+	})
+	if parked != 1 {
+		t.Errorf("%d events are parked, and only one was bad", parked)
+	}
+}

@@ -27,6 +27,8 @@ type consumeCommand struct {
 	maxBatch      int
 	verbose       bool
 
+	client  *client.Client
+	group   string
 	out     *output
 	command batchCommand
 	// leave ends the member, and gives its events back untried. refusal is why, if it has left by itself.
@@ -50,7 +52,8 @@ COMMAND is run for each batch, with the batch as its input, and exit status 0 ac
 it. After any other, its events are given to COMMAND one by one. One that fails alone is
 tried again, after 100 ms and then up to 30 s, and only its own stream waits for it. For
 another pause, COMMAND writes a duration such as 5m to the file $TIDELINE_RETRY_AFTER_FILE
-before it fails. In a batch, that fails the first event of each stream, and all of them wait.
+before it fails. In a batch, that fails the first event of each stream, and all of them wait,
+unless the group would park them for it.
 $TIDELINE_ATTEMPT counts the tries of the batch's first event from 1.
 
 For tasks that take long, use --max-batch 1: what waits then moves to idle members. When
@@ -85,13 +88,13 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 	if c.command, err = newBatchCommand(in.args[1:], in.out.stdout, in.out.stderr); err != nil {
 		return err
 	}
-	c.out, c.named = in.out, make(map[string]uint64)
+	c.client, c.group, c.out, c.named = in.client, in.args[0], in.out, make(map[string]uint64)
 	c.command.drain = c.options.Drain
 	c.retryFile = filepath.Join(os.TempDir(), "tideline-retry-"+rand.Text())
 	c.options.MaxBytesInHand = 1 // One COMMAND runs at a time, so more room would only fetch again what it has set aside.
 	ctx, c.leave = context.WithCancel(ctx)
 	defer c.leave()
-	err = in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
+	err = in.client.ConsumeBatches(ctx, c.group, c.streams, c.options, c.serve)
 	return cmp.Or(c.refusal, err)
 }
 
@@ -127,6 +130,7 @@ func (c *consumeCommand) tryTogether(ctx context.Context, batches []*client.Batc
 		err = c.try(ctx, batches[0].Context(), events)
 	}
 	_, asksForPause := errors.AsType[*clientcore.RetryError](err)
+	asksForPause = asksForPause && c.retriesFirstFailure(ctx)
 	for _, b := range batches {
 		switch {
 		case err == nil:
@@ -137,6 +141,13 @@ func (c *consumeCommand) tryTogether(ctx context.Context, batches []*client.Batc
 			c.tryEach(ctx, b)
 		}
 	}
+}
+
+// retriesFirstFailure reports whether the group is known not to park an event at once. If it does, no pause
+// applies, and to fail a whole batch would park good events.
+func (c *consumeCommand) retriesFirstFailure(ctx context.Context) bool {
+	status, err := c.client.GroupStatus(ctx, c.group)
+	return err == nil && status.ParkAfter != 1
 }
 
 // gather waits for a batch, and adds those that are just behind it.

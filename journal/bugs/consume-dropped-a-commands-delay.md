@@ -8,4 +8,6 @@
 
 **Cost.** Such a batch counts one failure against events that may be good. To hold them in the member instead would lose the delay at a leave, and keep its slots for up to an hour.
 
-**Tests.** `TestACommandThatFailsInADrainKeepsItsDelay` and `TestTheDelayThatABatchAsksForHoldsForEachOfItsStreams`.
+**A regression.** An independent test of this fix had one bad event ask for an hour. With `--park-after 1`, 20 good events were parked untried. A group that parks at once, or whose setting can't be read, now has its events tried one by one. In other groups the good events wait out the pause, where 0.5.0 handled them at once. Only a new run of COMMAND could tell that case from a rate limit, and that run is what the pause forbids.
+
+**Tests.** `TestABatchThatAsksForADelayParksNoGoodEvent`, `TestACommandThatFailsInADrainKeepsItsDelay` and `TestTheDelayThatABatchAsksForHoldsForEachOfItsStreams`.

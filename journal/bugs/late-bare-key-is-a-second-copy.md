@@ -1,6 +1,8 @@
 # A keyed append without a mark that arrives over two minutes late is stored twice
 
-This is now stated in the guarantees, and is no longer listed as a bug. The entry had a second half, that a late bare registration ended its successor's lease. [That is fixed](late-put-undoes-the-next.md).
+**No fix.** Rank 412: An append with an idempotency key and no mark that arrives over two minutes late is stored twice.
+
+[An independent review](../reviews/tests-changed-with-the-fixes-after-0-5-0.md) agrees. The entry had a second half, that a late bare registration ended its successor's lease. [That is fixed](late-put-undoes-the-next.md).
 
 **How it showed.** An independent check of every promise showed it on real nodes.
 

@@ -238,15 +238,9 @@ func (n *Node) varySpeed() {
 	n.speed = usual
 	n.cluster.Every(wanderStep, func() {
 		wander = kept*wander + speedWander*math.Sqrt(1-kept*kept)*random.NormFloat64()
-		if n.steady {
-			wander = 0
-		}
 		n.speed = usual * n.size * math.Exp(wander)
 	})
 }
-
-// SteadyCPU stops a finite CPU's speed from wandering.
-func (n *Node) SteadyCPU() { n.steady = true }
 
 // Speed returns how fast a finite CPU now is, where 1 is the average.
 func (n *Node) Speed() float64 { return n.speed }

@@ -58,7 +58,6 @@ type Node struct {
 	zone       string
 	speed      float64 // Of a finite CPU, where 1 is the average.
 	size       float64 // The part of speed that ScaleCPU has set.
-	steady     bool    // Whether speed has stopped wandering.
 	process    *process
 	identities []shardmap.NodeID
 	// powered machines refuse connections while no process runs. Others are silent.

@@ -27,9 +27,6 @@ func (c *crowd) shedOverload(capacity float64) {
 	last := c.seconds[c.elapsed()-1]
 	atMost(c.story, "the wait of an append that was acknowledged in the overload", last.longest, time.Second)
 	c.rate = usual
-	for _, n := range c.Nodes {
-		n.SteadyCPU() // One that lost a quarter of its speed now would be overloaded by the usual rate, and would rightly shed.
-	}
 	c.play(3)
 	c.expect(float64(c.backlog) < usual/5, "%d appends still wait 3 s after the overload", c.backlog)
 	c.expectNoFailure(3)
