@@ -142,6 +142,7 @@ func (c *copying) run() error {
 		}
 	}
 	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed || c.timersInDoubt, StateInDoubt: c.known.Doubts().State != 0 || c.endedInDoubt}
+	end.StateInDoubt = end.StateInDoubt || slices.ContainsFunc(c.states, (*state).hasPassedAHole)
 	end.OffsetLead = uint64(c.known.Lead())
 	end.UnsureState, end.HalfRestored = c.unsureState, c.halfRestored
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
@@ -177,12 +178,16 @@ func (c *copying) begin(id record.ShardID) error {
 			if err != nil && !errors.Is(err, errGone) {
 				return err
 			}
-			st.lacksRecords = st.lacksRecords || err != nil
+			if err != nil {
+				st.lacksRecords, st.firstLacking = true, min(st.firstLacking, max(p.From, s.saved.Next))
+			}
 		}
 	}
 	// The records that would bring the checkpoint up to date are needed even if they have expired.
 	for _, gap := range accounted.Gaps(record.Range{From: min(s.saved.Next, info.Horizon), To: max(s.end, info.Horizon)}) {
-		pages = append(pages, c.lack(id, gap, "are missing"))
+		if pages = append(pages, c.lack(id, gap, "are missing")); gap.To > s.saved.Next {
+			st.firstLacking = min(st.firstLacking, max(gap.From, s.saved.Next))
+		}
 	}
 	for _, gap := range accounted.Gaps(c.onlyHeads(id)) {
 		pages = append(pages, c.lackHeads(id, gap, "are missing"))

@@ -33,6 +33,8 @@ type state struct {
 	thinned record.Range
 	// lacksRecords says that some were thinned out, missing or unreadable.
 	lacksRecords bool
+	// firstLacking is the first offset after the checkpoint that is missing or unreadable, or shardmap.NoEnd.
+	firstLacking record.Offset
 	// purgedSince spans the evicted events that the archive has removed, and the disks had not.
 	purgedSince record.Range
 	// lastEvents has the offset of each stream's last event so far, of those that are copied from before the shard's fork.
@@ -49,7 +51,7 @@ func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard,
 	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
 	machines, err := backup.DecodeMachines(id, saved.Sections)
 	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Trim{}, changed: map[subject]bool{},
-		lastEvents: map[string]record.Offset{}}, err
+		lastEvents: map[string]record.Offset{}, firstLacking: shardmap.NoEnd}, err
 }
 
 func (st *state) replay(p piece) error {
@@ -78,6 +80,12 @@ func (st *state) passOver(span record.Range, void record.Ranges) {
 		}
 		st.thinned.To = gap.To
 	}
+}
+
+// hasPassedAHole reports whether the replay has gone on beyond records that it lacks. The shard then never had this
+// state: a value or a fence may be older than the events that are restored with it.
+func (st *state) hasPassedAHole() bool {
+	return st.firstLacking < st.next || st.thinned.To > 0 && st.thinned.From < st.next
 }
 
 func (st *state) apply(e record.Entry) {

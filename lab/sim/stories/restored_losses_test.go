@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"bytes"
+	mapping "maps"
 	"testing"
 	"time"
 
@@ -46,4 +48,23 @@ func TestARestoreLearnsThatALeapHasOvertakenItsLoss(t *testing.T) {
 	s.startAll()
 	s.until(func() bool { return s.Map().HasLeaps() })
 	s.expectRefused(s.Nodes[0], restoredLoss, "gone beyond")
+}
+
+func TestAStateThatWasReplayedPastAMissingPackIsInDoubt(t *testing.T) {
+	s := begin(t, sim.Config{ArchiveAfter: 100 * time.Millisecond, Retention: 24 * time.Hour})
+	put := func(value string) {
+		s.client.Write(&api.Write{Name: "setting", Cursor: []byte(value)}).Must()
+		s.untilAllArchived()
+	}
+	put("old")
+	s.Run(time.Second)
+	put("the newer value")
+	s.archiveMany(1)
+	_, contents := s.salvageArchive()
+	s.expect(!contents.InDoubt, "a sound archive's state is in doubt")
+
+	mapping.DeleteFunc(s.Bucket.Objects, func(_ string, object []byte) bool { return bytes.Contains(object, []byte("the newer value")) })
+	_, contents = s.salvageArchive()
+	s.expect(contents.Unaccepted > 0 && len(contents.Cursors) == 1, "the story is not staged: %+v", contents)
+	s.expect(contents.InDoubt, "the value %q would be served as sure", contents.Cursors[0].Value)
 }
