@@ -124,6 +124,7 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/awkward node", func(t *testing.T) { checkAwkwardNode(t, l, dirs[l.name]) })
 			t.Run(l.name+"/early member", func(t *testing.T) { checkMemberThatStartsInAnOutage(t, l, dirs[l.name]) })
 			t.Run(l.name+"/long tasks", func(t *testing.T) { checkLongTasks(t, l, dirs[l.name]) })
+			t.Run(l.name+"/churn", func(t *testing.T) { checkChurn(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new cluster", func(t *testing.T) { checkNewClusterIsLeftAlone(t, l, dirs[l.name]) })
 			t.Run(l.name+"/superseded nodes", func(t *testing.T) { checkSupersededNodesAreShunned(t, l, dirs[l.name]) })
 			t.Run(l.name+"/later history", func(t *testing.T) { checkAnyAnswerTellsOfALaterHistory(t, l, dirs[l.name]) })
@@ -134,6 +135,8 @@ func TestPackages(t *testing.T) {
 				"slow renewals": checkSlowRenewals, "renewals beside a dead shard": checkRenewalsBesideADeadShard, "twin": checkTwin,
 				"twin beside a dead address": checkTwinBesideADeadAddress, "slow loop": checkSlowLoop,
 				"standby": checkStandby, "balancer that is not passed": checkBalancerIsNotPassed,
+				"slow dial": checkSlowDial, "watches on a slow link": checkWatchesOnASlowLink,
+				"member on a slow link": checkMemberOnASlowLink, "lease of a revoked token": checkLeaseEndsWithItsToken,
 			} {
 				t.Run(l.name+"/"+name, func(t *testing.T) {
 					t.Parallel()
@@ -146,6 +149,7 @@ func TestPackages(t *testing.T) {
 			})
 		}
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
+		t.Run("node/thread without the given node", func(t *testing.T) { checkKeeperKnowsTheMembers(t, languages[0], dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
 		t.Run("node/watch beside an upload", func(t *testing.T) { checkWatchBesideAnUpload(t, dirs["node"]) })
 		t.Run("python/the manual's timer", func(t *testing.T) { checkManualsTimer(t, dirs["python"]) })

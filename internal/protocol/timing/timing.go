@@ -211,6 +211,8 @@ const (
 	// is stopping waits no longer than HandoverWait for them to be taken.
 	LongestTimersGap = time.Second
 	HandoverWait     = 2 * time.Second
+	// NoteGap is the time between a writer's notes of its silent leases. A crash forgets as much of their silence.
+	NoteGap = time.Second
 	// SilenceMemory is the least time over which a writer learns how many clients usually fall silent.
 	SilenceMemory = 10 * time.Second
 	// CrowdMemory is how long another node's word counts, that many clients are silent. Each sweep repeats it.
@@ -356,6 +358,8 @@ const (
 	SuspectFetchTimeout = 300 * time.Millisecond
 	// KeepCheckpoint is how long a node keeps a checkpoint that it is sending, while no piece is asked for.
 	KeepCheckpoint = 30 * time.Second
+	// CheckpointPatience is how long its pieces may fail before another node is asked for one, unless appends wait.
+	CheckpointPatience = 5 * time.Second
 	// LongestScan is when a client's read is answered with how far it has got, or its
 	// conditional append is told to retry. If the client is still there it asks again.
 	LongestScan = 2 * time.Second
