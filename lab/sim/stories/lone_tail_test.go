@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -25,11 +26,13 @@ func TestAWatcherIsGivenNoCursorHalfwayThroughALeap(t *testing.T) {
 	s.until(func() bool { return survivor.Map().Shards[0].Planned != nil })
 	s.Run(10 * time.Millisecond)
 	writer.Reboot()
-	other.Reboot()
+	other.Crash()
 	s.Heal()
 	secondClose := s.Hold(func(m sim.Message) bool {
 		return slices.ContainsFunc(m.Seals, func(seal peer.At) bool { return seal.Epoch > epoch })
 	})
+	s.Run(5 * time.Second)
+	s.vouch(writer)
 	s.until(func() bool { return survivor.Map().Shards[0].IsHalfwayThroughLoneLeap() })
 	s.Run(100 * time.Millisecond)
 	config.From = new(call.Answers[len(call.Answers)-1].Next)
@@ -40,4 +43,30 @@ func TestAWatcherIsGivenNoCursorHalfwayThroughALeap(t *testing.T) {
 	s.expect(resumed.Resyncs == 0, "a watcher that has missed nothing was told to resync")
 	s.expectList(resumed.Events(), "after")
 	s.expectList(s.client.Read(orders), "before", "stranded", "after")
+}
+
+// The only follower that had the last record comes back with an old disk. The other has accepted no takeover, so there was none.
+func TestAHandoversCursorOutlivesAPowerCutBesideAnOldDisk(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, restored, behind := s.cast()
+	s.save("before")
+	s.Run(time.Second)
+	old := restored.Disk.Clone()
+	s.Drop(all(to(behind), records))
+	s.save("last")
+	epoch := s.Epoch(0)
+	s.dropCloses()
+	s.propose(shardmap.Command{Plans: []shardmap.Plan{{Epoch: epoch, Replicas: s.Map().Shards[0].Open().Replicas, Reason: shardmap.FloorRaised}}})
+	s.until(func() bool { return writer.Map().IsAhead(0) })
+	end := s.Dial(writer).Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders)}}).Wait().Next
+	s.expect(end == 2+shardmap.EpochSkip && s.tail(behind, epoch) == 1, "the story is not staged: the cursor is at %d", end)
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	restored.Disk = old
+	s.Heal()
+	s.startAll()
+	s.save("after")
+	page := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &end, History: new(uint64)}).Must().Response
+	s.expectList(payloads(page.Entries), "after")
 }
