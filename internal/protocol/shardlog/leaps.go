@@ -14,6 +14,9 @@ func (s *Shard) leapTo() record.Offset {
 	if !mayEndTooEarly(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has) {
 		return 0
 	}
+	if s.Info().IsAbandoned() { // The operator's floor may be of this second. A leap to later in it would only lengthen the map.
+		return shardmap.FloorAbove(s.log.UnixSeconds(), 0)
+	}
 	return shardmap.LeapFloor(s.log.TimeOfDay())
 }
 
