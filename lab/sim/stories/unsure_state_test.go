@@ -89,7 +89,14 @@ func TestATrimThatTheSurvivorsCheckpointHasObeyedIsNotCalledUnsure(t *testing.T)
 	survivor.Start()
 	s.Heal()
 	s.untilSaid(noQuorum)
-	s.recover()
+	// The other member is the first to answer the rebuild, and no new one is awaited.
+	survivor.SlowDisk(50 * time.Millisecond)
+	second.Crash()
+	third.Crash()
+	s.Run(time.Second)
+	s.recover(second, third)
+	survivor.ResumeDisk()
+	s.startAll()
 	s.Settle()
 
 	unsure := s.Map().Shards[0].Unsure
