@@ -6,7 +6,7 @@
 
 **Cause.** The way back stayed open by default, and without a limit.
 
-**Fix.** The cluster raises its version by itself once every member has had the newer release for 10 minutes (`SweepUpgrade` in `admin/upgrade.go`). A member that goes back starts that time again, and one that is absent or stopping puts it off. `--hold-upgrade` on any node keeps the way back until `upgrade finish`.
+**Fix.** The cluster raises its version by itself once every member has had the newer release for 10 minutes (`SweepUpgrade` in `admin/upgrade.go`). A member that restarts begins that time again, and one that is absent stops it. The first version went on counting, and an independent test had it close the way back 5 s after a crashed node's return. `--hold-upgrade` on any node keeps the way back until `upgrade finish`.
 
 **Not chosen.** Refusing producers and trimming quotas at the old version would stop programs that ran on 0.4.0. Finishing at once would leave no time to go back from a release that fails under the whole load.
 

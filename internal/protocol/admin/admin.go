@@ -6,8 +6,6 @@
 package admin
 
 import (
-	"time"
-
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/detector"
@@ -63,9 +61,8 @@ type Admin struct {
 	worldsProblems func() []*api.Problem
 
 	// log is nil until the node has a map.
-	log *shardlog.Log
-	// upgradableSince is when this node first saw every member with a release that is newer than the cluster version, or 0.
-	upgradableSince time.Duration
+	log   *shardlog.Log
+	trial trial
 }
 
 // New returns an Admin. Until SetLog, it serves only what needs no map, such as the status and an order to found a cluster.

@@ -1,8 +1,8 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,32 +12,39 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// SweepUpgrade finishes an upgrade that no operator has, once every member has had the newer release for some time. Some
-// fixes need the newer formats, so a cluster must not stay without them by oversight.
+// A trial is how long every member has run a release that is newer than the cluster version, under the same boots.
+type trial struct {
+	boots        []shardmap.Boot
+	lasted, last time.Duration
+}
+
+// SweepUpgrade finishes an upgrade that no operator has, once every member has run the newer release for some time. Some
+// fixes need the newer formats, so a cluster must not stay without them by oversight. A member that is absent stops
+// that time, and one that restarts begins it again, since a crash is the very reason to go back.
 func (a *Admin) SweepUpgrade(now time.Duration) {
-	version := a.host.Map.ClusterVersion()
+	version, t := a.host.Map.ClusterVersion(), &a.trial
 	if version >= a.newestVersion {
 		return
 	}
+	elapsed := min(now-t.last, 2*timing.Sweep) // This node may have been paused.
+	t.last = now
+	upgrade := shardmap.Upgrade{To: a.newestVersion}
+	var boots []shardmap.Boot
 	members := a.detector.View().Members
-	upgrade, allAnswer := shardmap.Upgrade{To: a.newestVersion}, true
 	for i := range members {
-		switch m := &members[i]; {
-		case !m.Reachable || m.Said.NewestVersion == 0 || m.Said.Leaving: // It may be on its way back to the older release.
-			allAnswer = false
-		case m.Said.NewestVersion <= version || m.Said.HoldsUpgrade:
-			a.upgradableSince = 0
+		m := &members[i]
+		if !m.Reachable || m.Said.Leaving || m.Said.NewestVersion <= version || m.Said.HoldsUpgrade {
 			return
 		}
-		upgrade.To, upgrade.Members = min(upgrade.To, members[i].Said.NewestVersion), append(upgrade.Members, members[i].ID)
+		upgrade.To, upgrade.Members = min(upgrade.To, m.Said.NewestVersion), append(upgrade.Members, m.ID)
+		boots = append(boots, m.Boot)
 	}
-	if !allAnswer {
-		return
+	if !slices.Equal(boots, t.boots) {
+		t.boots, t.lasted = boots, 0
 	}
-	a.upgradableSince = cmp.Or(a.upgradableSince, now)
-	if now-a.upgradableSince >= timing.UpgradeFinishesAfter {
-		a.upgradableSince = now - timing.UpgradeFinishesAfter + timing.UpgradeRetry
-		a.host.Log.Info("finishing the upgrade, since every member has had the new release for some time", "cluster_version", upgrade.To)
+	if t.lasted += elapsed; t.lasted >= timing.UpgradeFinishesAfter {
+		t.lasted -= timing.UpgradeRetry
+		a.host.Log.Info("finishing the upgrade, since every member has run the new release for some time", "cluster_version", upgrade.To)
 		a.store.Propose(shardmap.Command{Upgrade: &upgrade})
 	}
 }

@@ -108,17 +108,16 @@ func TestAnUpgradeThatNobodyFinishesFinishesByItself(t *testing.T) {
 	}
 	last := s.Nodes[2]
 	s.upgrade(s.Nodes...)
-	expectWayBack(timing.UpgradeFinishesAfter / 2)
-	s.Install(api.OldestClusterVersion)
-	last.Restart()
-	expectWayBack(timing.UpgradeFinishesAfter/2 + time.Minute)
-
-	s.upgrade(last) // The time begins again.
 	expectWayBack(timing.UpgradeFinishesAfter - time.Minute)
 	last.Crash() // It could come back with either binary.
 	expectWayBack(2 * time.Minute)
-	last.Start()
-	s.until(func() bool { return s.Map().ClusterVersion() == api.NewestClusterVersion })
+	last.Start() // The time begins again.
+	expectWayBack(timing.UpgradeFinishesAfter - time.Minute)
+	s.Isolate(last)
+	expectWayBack(2 * time.Minute)
+	s.Heal()
+	expectWayBack(30 * time.Second)
+	s.RunUntil(time.Minute, func() bool { return s.Map().ClusterVersion() == api.NewestClusterVersion })
 	s.save("new")
 	s.end("new")
 }
