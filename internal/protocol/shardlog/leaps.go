@@ -14,12 +14,23 @@ func (s *Shard) leapTo() record.Offset {
 	if !mayEndTooEarly(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has) {
 		return 0
 	}
+	if s.Info().IsAbandoned() { // The operator's floor may be of this second. A leap to later in it would only lengthen the map.
+		return shardmap.FloorAbove(s.log.UnixSeconds(), 0)
+	}
 	return shardmap.LeapFloor(s.log.TimeOfDay())
 }
 
 // hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.
 func (s *Shard) hasSealedWriter() bool {
 	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
+}
+
+// lacksAFollowersAnswer reports whether a member that may have accepted a takeover has yet to say. Otherwise a forgotten
+// one would take two bad disks, while one is enough to make a true handover's last record look like the writer's alone.
+func (s *Shard) lacksAFollowersAnswer() bool {
+	return slices.ContainsFunc(s.segment.Replicas[1:], func(r shardmap.Replica) bool {
+		return s.log.Map.Has(r.Node) && replyOf(s.recovery.answers, r.Node) == nil
+	})
 }
 
 // endsWithLoneRecord reports whether no follower that has answered had the last record when it was sealed.
