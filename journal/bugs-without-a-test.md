@@ -10,6 +10,7 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 - After a `recover` or a move, a caller that reaches both histories stops neither if it uses gRPC, HTTP or a package, if there is no TLS, or if `vouch` parted them. It can have writes acknowledged by the old one. Stop the old nodes. ([Details](../journal/notices-of-histories.md))
 - The archive's trash can fail to protect against a clone: a clock that is ahead shortens its 30 minutes, and indexes and snapshots skip it. ([Details](../journal/archive-trash.md))
 - `accept-loss` can give up the events of a planned handover that the map had yet to record, if that left out one of the old replicas. It reports the loss. ([Details](../journal/bugs/accept-loss-skips-an-unrecorded-epoch.md))
+- After `recover`, a backup can omit events that a lost trim had removed and that the cluster serves again. ([Details](../journal/bugs/backup-obeys-a-lost-purge.md))
 - Acknowledged writes vanish with no report if two disks are old copies, one is old and another lost, all are put back from snapshots, damage looks like a torn write, or `vouch` is mistaken. ([Details](../docs/guarantees.md#beyond-the-model))
 - If every checkpoint of a shard is lost, `accept-loss` drops the pending timers and fences whose records were removed. ([Details](../journal/bugs/timers-payload-outlives-a-deletion.md))
 - A COMMAND that is signalled before its supervisor, and exits 0, acknowledges a batch that it didn't finish. ([Details](../journal/bugs/command-signalled-first-acknowledges.md))

@@ -1,4 +1,6 @@
-# After a power cut in a handover, one old disk cost a true cursor a resync
+# After a power cut in a handover, one old disk costs a true cursor a resync
+
+**Open.** Rank 190: If all nodes lose power during a handover, and a follower comes back with an old disk or stays away, one cursor can get a resync though nothing is lost.
 
 **Found by** an independent test of the core, by reading, and then by a random seed.
 
@@ -6,10 +8,8 @@
 
 **Cause.** A last record that only the writer has was taken to mean that the followers may have [taken over, and been forgotten](copied-tail-hides-a-forgotten-takeover.md). But both followers had answered, and neither had accepted a takeover.
 
-**Fix.** That cursor is distrusted only if a follower is absent (`lacksAFollowersAnswer` in `shardlog/leaps.go`).
+**Tried, and undone** (f437369e): to distrust that cursor only if a follower is absent. But if both followers' disks forget a takeover, as snapshots of all disks can, that cursor then skips events with no resync, which 0.5.0 reports. A needless resync is the lesser harm.
 
-**Not chosen.** A synced note of each handover on the writer's disk would tell all cases apart, but adds a sync to the one moment in which appends wait.
+**Left to try.** A synced note of each handover on the writer's disk would tell all cases apart, but adds a sync to the one moment in which appends wait.
 
-**Cost.** If both followers' disks are bad, and forget a takeover of a planned epoch, a cursor at exactly that start gets no resync. That is among the losses which two bad disks can hide. A true `vouch` beside the follower that had the last record still costs the resync.
-
-**Tests.** `TestAHandoversCursorOutlivesAPowerCutBesideAnOldDisk`, and the search `leaps/flaw/both-followers-rule-out-nothing`. `TestAWatcherIsGivenNoCursorHalfwayThroughALeap` now reaches its leap by a `vouch` beside an absent follower, and checks the same.
+**Test.** `TestAHandoversCursorOutlivesAPowerCutBesideAnOldDisk` is expected to fail. Seed 2407 meets it too, so the simulator's L3 passes over a resync at exactly such a cursor. Remove `isAtALoneLeap` with the fix.

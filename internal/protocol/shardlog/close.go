@@ -31,7 +31,7 @@ func (s *Shard) proposeClose() {
 	s.log.closes = append(s.log.closes, shardmap.Close{
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
 		Confirmed: r.confirmed, Sure: s.knownCommit(), LeapTo: s.leapTo(), WriterSealed: s.hasSealedWriter(),
-		Checkpointed: s.checkpointed(), Agreed: r.agreed != nil, Lone: planned != nil && planned.Skipped > 0 && s.lacksAFollowersAnswer() && s.endsWithLoneRecord(),
+		Checkpointed: s.checkpointed(), Agreed: r.agreed != nil, Lone: planned != nil && planned.Skipped > 0 && s.endsWithLoneRecord(),
 	})
 }
 

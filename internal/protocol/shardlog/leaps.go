@@ -25,14 +25,6 @@ func (s *Shard) hasSealedWriter() bool {
 	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
-// lacksAFollowersAnswer reports whether a member that may have accepted a takeover has yet to say. Otherwise a forgotten
-// one would take two bad disks, while one is enough to make a true handover's last record look like the writer's alone.
-func (s *Shard) lacksAFollowersAnswer() bool {
-	return slices.ContainsFunc(s.segment.Replicas[1:], func(r shardmap.Replica) bool {
-		return s.log.Map.Has(r.Node) && replyOf(s.recovery.answers, r.Node) == nil
-	})
-}
-
 // endsWithLoneRecord reports whether no follower that has answered had the last record when it was sealed.
 func (s *Shard) endsWithLoneRecord() bool {
 	r := s.recovery

@@ -95,7 +95,7 @@ type Close struct {
 	// WriterSealed says that the writer has answered the seal without having restarted, so Sure is all that it ever committed.
 	// It needs api.ClusterVersionCertain too.
 	WriterSealed bool `cbor:"212,keyasint,omitempty"`
-	// Lone says that a follower is absent, and of the other disks only the writer's had the last record. It needs api.ClusterVersion4.
+	// Lone says that only the writer's disk had the last record. It needs api.ClusterVersion4.
 	Lone bool `cbor:"271,keyasint,omitempty"`
 	// Checkpointed has, in order, the records of Epoch and of forgotten later ones that a survivor's checkpoint shows to be committed.
 	// It needs api.ClusterVersionCertain as well.

@@ -66,7 +66,6 @@ var Searches = []model.Search{
 	startIsAlwaysTrusted.search("flaw/a-planned-start-is-always-trusted"),
 	startIsNeverTrusted.search("flaw/a-planned-start-is-never-trusted"),
 	copyLeavesNoNote.search("flaw/a-copy-leaves-no-note"),
-	bothFollowersRuleOutNothing.search("flaw/both-followers-rule-out-nothing"),
 }
 
 func (f flaw) search(name string) model.Search {

@@ -10,10 +10,8 @@ import (
 // copied tail in shardlog/copy.go. The map has a planned epoch. The writer may hand over to it, or the followers may take over in its place.
 // Then every node restarts, and the map and the disks may have forgotten either. The planned epoch opens, stays empty, and the shard leaps.
 //
-// One disk may be old, and a follower may be absent.
-//
 //   - A cursor that has passed a lost record gets a resync.
-//   - One that has passed none gets no resync after a true handover, if both followers answer.
+//   - One that has passed none gets no resync after a true handover, if both followers answer with current disks.
 
 // A followersDisk has the records below tail. copied is its note that a recovery, and not the writer, gave it the last.
 type followersDisk struct {
@@ -31,8 +29,8 @@ type plannedState struct {
 	// After an end, the next epoch began at start, and a reader has passed so many of its records, which are lost.
 	ended, handedOver bool
 	start, passed     uint8
-	// heardBoth says that both followers have answered the close.
-	closed, heardBoth, lone bool
+	// current says that the close has heard both followers' own disks.
+	closed, current, lone bool
 }
 
 type plannedFlaw uint8
@@ -43,7 +41,6 @@ const (
 	startIsAlwaysTrusted
 	startIsNeverTrusted
 	copyLeavesNoNote
-	bothFollowersRuleOutNothing
 )
 
 func (f plannedFlaw) search(name string) model.Search {
@@ -68,7 +65,7 @@ func (f plannedFlaw) check(s plannedState) error {
 	case !s.closed || !s.ended:
 	case s.passed > 0 && !f.distrusts(s, cursor):
 		return fmt.Errorf("the cursor at %d has passed %d lost records, and gets no resync", cursor, s.passed)
-	case s.passed == 0 && s.handedOver && s.heardBoth && f.distrusts(s, cursor):
+	case s.passed == 0 && s.handedOver && s.current && f.distrusts(s, cursor):
 		return fmt.Errorf("the cursor at %d has missed nothing, and gets a resync", cursor)
 	}
 	return nil
@@ -109,15 +106,10 @@ func (f plannedFlaw) next(s plannedState, steps *model.Steps[plannedState]) {
 		next.passed++
 		steps.Add(next, "a reader passes offset %d of the next epoch", s.start+s.passed)
 	}
-	for _, answers := range [][]followersDisk{s.disks[:], s.disks[:1], s.disks[1:], {s.snapshot}, {s.snapshot, s.disks[1]}} {
-		heardBoth := len(answers) == 2
-		if heardBoth && s.ended && !s.handedOver {
-			continue // One of the two has its acceptance, so the epoch is closed as agreed.
-		}
+	for i, answers := range [][]followersDisk{s.disks[:], s.disks[:1], s.disks[1:], {s.snapshot}, {s.snapshot, s.disks[1]}} {
 		for _, known := range []uint8{0, s.commit} {
 			next := s
-			next.closed, next.heardBoth = true, heardBoth
-			next.lone = (!heardBoth || f == bothFollowersRuleOutNothing) && s.endsWithLoneRecord(answers, known)
+			next.closed, next.current, next.lone = true, i == 0, s.endsWithLoneRecord(answers, known)
 			steps.Add(next, "after a restart, the epoch is closed by the writer's disk and %v, with a commit at %d", answers, known)
 		}
 	}

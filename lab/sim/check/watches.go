@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // watches checks P3, that a watcher gets exactly what follows its cursor or is
@@ -38,6 +39,11 @@ func (c *Checker) Watch(shard record.ShardID, filter *api.Filter, from *uint64) 
 	return w
 }
 
+// isAtALoneLeap recognises an open bug, whose own test is expected to fail: journal/bugs/old-disk-makes-a-handovers-cursor-resync.md.
+func (w *Watch) isAtALoneLeap() bool {
+	return slices.ContainsFunc(w.newest.Shards[w.shard].Leaps, func(l shardmap.Leap) bool { return l.Lone && uint64(l.Offsets.To) == w.cursor })
+}
+
 // Cursor returns the offset that the watcher would resume from.
 func (w *Watch) Cursor() uint64 { return w.cursor }
 
@@ -62,7 +68,7 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 			w.members = r.Snapshot
 		}
 		w.reads.snapshot("P3", w.shard, selection{filter: w.filter, subset: w.Subset}, &api.Response{Next: r.Next, Snapshot: w.members})
-	case r.Restart == api.Restart_RESTART_RESYNC && !w.hasMissed():
+	case r.Restart == api.Restart_RESTART_RESYNC && !w.hasMissed() && !w.isAtALoneLeap():
 		w.failf("L3", "a watch of shard %d was told to resync at %d, which is retained", w.shard, w.cursor)
 	case r.Restart == api.Restart_RESTART_FIRST && w.started:
 		w.failf("P3", "a watch of shard %d at %d began again without a resync", w.shard, w.cursor)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
@@ -26,13 +27,11 @@ func TestAWatcherIsGivenNoCursorHalfwayThroughALeap(t *testing.T) {
 	s.until(func() bool { return survivor.Map().Shards[0].Planned != nil })
 	s.Run(10 * time.Millisecond)
 	writer.Reboot()
-	other.Crash()
+	other.Reboot()
 	s.Heal()
 	secondClose := s.Hold(func(m sim.Message) bool {
 		return slices.ContainsFunc(m.Seals, func(seal peer.At) bool { return seal.Epoch > epoch })
 	})
-	s.Run(5 * time.Second)
-	s.vouch(writer)
 	s.until(func() bool { return survivor.Map().Shards[0].IsHalfwayThroughLoneLeap() })
 	s.Run(100 * time.Millisecond)
 	config.From = new(call.Answers[len(call.Answers)-1].Next)
@@ -47,6 +46,9 @@ func TestAWatcherIsGivenNoCursorHalfwayThroughALeap(t *testing.T) {
 
 // The only follower that had the last record comes back with an old disk. The other has accepted no takeover, so there was none.
 func TestAHandoversCursorOutlivesAPowerCutBesideAnOldDisk(t *testing.T) {
+	if knownbug.Expect(t, "old-disk-makes-a-handovers-cursor-resync", `is said to have lost the records`) {
+		return
+	}
 	s := beginApart(t, sim.Config{})
 	writer, restored, behind := s.cast()
 	s.save("before")
