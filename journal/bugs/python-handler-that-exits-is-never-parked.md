@@ -6,7 +6,7 @@
 
 **Cause.** `SystemExit` is no `Exception`. So the batch went back as interrupted, and the member left cleanly, which is neither a failure nor a death.
 
-**Fix.** It is the event's failure, and is raised again. So is any other `BaseException` but `KeyboardInterrupt`, and those are not raised again. An exit that a signal's handler raises is no failure, since it strikes whichever code is running.
+**Fix.** It is the event's failure, and is raised again. So is any other `BaseException` but `KeyboardInterrupt`, and those are not raised again. An exit that a signal's handler raises is no failure, since it strikes whichever code is running. The first form looked for the installed handlers in the traceback, and an independent test showed that it missed one that had replaced itself. It now looks for a call that was given its caller's frame.
 
 **Cost.** None.
 

@@ -60,7 +60,7 @@ async def handle(event):
 async def main(group):
     async with tideline.Tideline(timeout=60) as client:
         await client.consume(group, f"{group}/", handle, park_after=1)
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
+signal.signal(signal.SIGTERM, lambda *_: (signal.signal(signal.SIGTERM, signal.SIG_IGN), sys.exit(3)))
 asyncio.run(main(sys.argv[1]))"""
 
 LAST_WORDS = """import asyncio, tideline

@@ -1,6 +1,6 @@
 """What a handler's exception says about its event."""
 
-import signal
+import itertools
 import traceback
 from collections.abc import Iterator
 from typing import TypeVar
@@ -34,6 +34,14 @@ def only_asks_for_a_retry(error: BaseException) -> bool:
 
 
 def comes_from_a_signal(error: BaseException) -> bool:
-    """A signal's handler raises in whatever code is running, which is then not to blame."""
-    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
-    return any(frame.f_code in handlers for frame, _ in traceback.walk_tb(error.__traceback__))
+    """A signal's handler raises in whatever code is running, which is then not to blame.
+
+    It is known by its argument, which is the frame that it has interrupted. It may no longer be installed.
+    """
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    return any(
+        one is caller
+        for caller, frame in itertools.pairwise(frames)
+        for value in frame.f_locals.values()
+        for one in (value if type(value) is tuple else (value,))
+    )
