@@ -134,7 +134,10 @@ const { Connection } = await import(new URL("connection.js", import.meta.resolve
 Connection.prototype.unary = () => new Promise(() => console.log("joined"));
 await new Tideline().consume("narrow", "backlog/", () => {});`,
 		"python": `import asyncio, tideline
+from tideline._cluster import Cluster
 from tideline._connection import Connection
+dial = Cluster.dial
+Cluster.dial = lambda cluster, addr, *_: dial(cluster, addr, True)  # As after a late answer, which its own tests stage.
 Connection.unary = lambda *_: print("joined", flush=True) or asyncio.Future()
 async def main():
     await tideline.Tideline().consume("narrow", "backlog/", print)

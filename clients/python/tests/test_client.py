@@ -1159,6 +1159,23 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     return
         self.fail("the member has not left")
 
+    async def test_a_member_has_a_narrow_window_only_after_a_late_answer(self):
+        unary, narrow, done = Connection.unary, [], asyncio.Event()
+
+        async def late(node, method, request, seconds):
+            if method == "Acknowledge" and not done.is_set():
+                narrow.append(node._narrow)
+                if node._narrow:
+                    done.set()
+                elif len(narrow) % 2 == 0:
+                    raise from_code(4, "no answer")
+            return await unary(node, method, request, seconds)
+
+        with mock.patch.object(Connection, "unary", late):
+            self.join(mock.AsyncMock())
+            await asyncio.wait_for(done.wait(), 120)
+        self.assertFalse(narrow[0])
+
     async def test_handlers_that_block_do_not_add_up_in_one_turn(self):
         streams, begun_in, done = 16, [], asyncio.Event()
 

@@ -120,7 +120,10 @@ class _Member:
         # The client's connection when the last call was made.
         self._via = via
         # The call's own connection, which the member keeps when the client leaves a node. It is None between calls.
-        self._node: Connection | None = cluster.dial(via.addr, narrow=True)
+        self._node: Connection | None = cluster.dial(via.addr)
+        # Set once an answer has been late behind batches. Only then do calls get a narrow window: it slows a long link.
+        self._is_clogged = False
+        self._heard_at = -math.inf
         self._receiver: _Receiver | None = None
         # What the call's node calls itself.
         self._node_name = ""
@@ -246,7 +249,9 @@ class _Member:
         request.resume.member, request.resume.term = self.name, self._term
         self._via = cluster.node or self._via
         # A halted client looks for no node, and the member that it ends must still leave.
-        self._node = cluster.dial(cluster.addr_after(self._term) if cluster.halted else self._via.addr, narrow=True)
+        self._node = cluster.dial(
+            cluster.addr_after(self._term) if cluster.halted else self._via.addr, self._is_clogged
+        )
         self._call(request)
         deadline = monotonic() + seconds
         while self._node and not self._answered and not self._lost and monotonic() < deadline:
@@ -316,6 +321,8 @@ class _Member:
                 return False
             if error.code == "DEADLINE_EXCEEDED" and self._cluster.pace.lag > lag + seconds / 4:
                 return False  # This loop has been blocked meanwhile, and the node may be well.
+            if error.code == "DEADLINE_EXCEEDED":
+                self._is_clogged |= self._heard_at > sent + seconds / 4 or self._cluster.node is self._via
             if self._is_resumable() and (may_resume(error, True) or error.code == "NOT_FOUND"):
                 self._hang_up()
             elif not may_resume(error, True):
@@ -353,6 +360,7 @@ class _Member:
                 if node is not self._node:
                     return
                 self._portable |= batch.resumable
+                self._heard_at = monotonic()
                 if not self._answered:
                     self._answered, self.name, self._node_name = True, batch.member, batch.node
                     self._request.generation = batch.generation  # The next member must not make the group anew.
