@@ -45,6 +45,7 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 ### A live lease is lost
 
 - A renewal can be dropped if its caller hangs up at once, and clients that are starved of CPU lose leases in bulk. ([Details](../journal/measurements/starved-holders-and-nodes.md))
+- A package's member on a very slow event loop can lose its membership, and its events repeat. ([Details](../journal/bugs/slow-python-loop-loses-a-lease.md))
 - A holder gives up its lease if answers take over half the TTL. ([Details](../journal/bugs/go-drops-a-slow-renewal.md))
 - Behind a balancer, a frozen node holds plain callers for about 3 s, which ends shorter leases. It has also cost TypeScript a few locks, untraced. ([Details](../journal/bugs/one-address-loses-locks-to-a-frozen-node.md))
 - Holders that stay cut off with a node for longer than `--away-after` lose leases that have no linger. ([Details](../journal/bugs/holders-cut-off-beyond-away-after.md))
@@ -55,6 +56,7 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 - Two voters that stay down for 15 minutes stop every caller with a token.
 - A writer that loses both followers needs its witness too, or its shard waits for a follower. ([Details](../journal/agreed-takeover.md))
 - In a namespace that trims at its quota, a deletion can wait for seconds, or for a quorum. Quotas can also miscount by up to an eighth after a restart of all nodes. ([Details](../journal/removals-and-a-quotas-trim.md))
+- A Go client without a lease can't connect where a dial takes over 3 s. On starved cores, a package's client with thousands of watches can get no events for a while.
 - A handler that never returns holds its stream for good. ([Details](../journal/bugs/event-that-crashes-its-member-is-never-parked.md))
 - Clients that return from a long outage, or begin together in thousands, can wait for over 10 s. A zone's return on nearly full links holds appends for seconds.
 - Clusters with no CPU to spare, relayed clients on small machines, and loads of several times the reference have waits of seconds or collapse. ([Details](../docs/performance.md#separate-machines))
