@@ -168,6 +168,7 @@ var Stories = map[string]Test{
 	"15d":  story("TestALeaseDoesNotExpireWithItsRenewalUnread"),
 	"15e":  story("TestEvenOneClientThatIsCutOffWithANodeKeepsItsLeases"),
 	"15f":  story("TestLookUpsWarnOfTheDeadWhileDisksAreStuck"),
+	"15g":  story("TestAHolderThatIsCutOffWithANodeLeavesTheListAndComesBack"),
 	"15h":  story("TestALingeringLeaseIsMarkedAtItsTTLAndExpiresItsLingerLater"),
 	"19a":  story("TestAForwardedWatchEndsInsteadOfSkippingWhatWasLost"),
 	"19b":  story("TestAForwardedRequestIsNotServedAgainWhenItsEnvelopesAreRepeated"),

@@ -76,6 +76,7 @@ func loseTheTimers(t *testing.T, replace func(writer *sim.Node)) {
 	writer := s.Writer(0)
 	dead := &api.Instance{Service: billing, Instance: "dead", TtlMs: uint32(ttl.Milliseconds()), LingerMs: new(uint32(0))} // No absent node holds it.
 	s.client.Write(&api.Write{Name: billing, Register: dead}).Must()
+	s.Drop(func(m sim.Message) bool { return len(m.VoidsKnown) > 0 }) // Or a follower's note would do instead.
 	s.Run(ttl / 2)
 	lost := false
 	s.Drop(func(m sim.Message) bool {
