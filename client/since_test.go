@@ -16,8 +16,9 @@ func TestAStaleReadSinceATimeIsAsFreshAsItsSearch(t *testing.T) {
 	for range 20 {
 		time.Sleep(5 * time.Millisecond)
 		called := time.Now()
-		if page := must(c.Read(ctx, name, client.ReadOptions{Since: since, MaxStaleness: time.Minute})); len(page.Events) != 1 || page.AsOf.Before(called) {
-			t.Fatalf("the page has %d events, as of %v before the call", len(page.Events), called.Sub(page.AsOf))
+		page := must(c.Read(ctx, name, client.ReadOptions{Since: since, MaxStaleness: time.Minute}))
+		if took := time.Since(called); len(page.Events) != 1 || page.Staleness > took+took/10 { // A page ages while it is read.
+			t.Fatalf("the page has %d events, and is %v stale after a call of %v", len(page.Events), page.Staleness, took)
 		}
 	}
 }

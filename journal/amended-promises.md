@@ -307,3 +307,9 @@ No numbered line changed. The guarantees said that a shard serves while two of i
 ## 156 and 160: failures on a nearly full disk
 
 The words stand, and are broken there: only an event's first failure is saved, and no stream is lent, so that [a failing group spares the reserve](bugs/failing-group-uses-up-a-disks-reserve.md). An independent review calls that an open bug. It suggests that members keep their counts until these are committed, and that streams without failures be lent.
+
+## 36: a holder that finishes no handshake
+
+- **Old:** Waiting TLS handshakes stopped every expiry at a node, without limit.
+- **New:** They hold only leases without a linger, for at most `--away-after`. A holder that can finish no handshake with any node then loses its lease, and a lock's contender does so at its TTL.
+- **Why:** it was asked that [a stranger's connection](bugs/handshakes-stop-all-expiry.md) count only for a bounded time.

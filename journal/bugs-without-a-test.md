@@ -46,13 +46,14 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 
 - A renewal can be dropped if its caller hangs up at once, and clients that are starved of CPU lose leases in bulk. ([Details](../journal/measurements/starved-holders-and-nodes.md))
 - A package's member on a very slow event loop can lose its membership, and its events repeat. ([Details](../journal/bugs/slow-python-loop-loses-a-lease.md))
+- A tenant that reaches its own share of a shard's state ends other tenants' held leases, whose holders may only be cut off. State a linger to keep one. ([Details](../journal/reviews/tests-changed-with-the-fixes-after-0-5-0.md))
 - A holder gives up its lease if answers take over half the TTL. ([Details](../journal/bugs/go-drops-a-slow-renewal.md))
 - Behind a balancer, a frozen node holds plain callers for about 3 s, which ends shorter leases. It has also cost TypeScript a few locks, untraced. ([Details](../journal/bugs/one-address-loses-locks-to-a-frozen-node.md))
 - Holders that stay cut off with a node for longer than `--away-after` lose leases that have no linger. ([Details](../journal/bugs/holders-cut-off-beyond-away-after.md))
 
 ### An outage, or a delay
 
-- While a node has crashed or is cut off, a dead lease without a linger is marked on time, but expires up to five minutes late. Under stuck disks or in a minority it stays listed, with a warning. ([Details](../journal/bugs/holders-cut-off-long-after-a-node.md))
+- While a node has crashed or is cut off, a dead lease without a linger is marked on time, but expires up to five minutes late. Under stuck disks or in a minority it stays listed, with a warning. While none of a service's instances is heard, the last that died is still offered. A writer's crash restarts a linger, and a TTL that was less than half over. ([Details](../journal/bugs/holders-cut-off-long-after-a-node.md))
 - Two voters that stay down for 15 minutes stop every caller with a token.
 - A writer that loses both followers needs its witness too, or its shard waits for a follower. ([Details](../journal/agreed-takeover.md))
 - In a namespace that trims at its quota, a deletion can wait for seconds, or for a quorum. Quotas can also miscount by up to an eighth after a restart of all nodes. ([Details](../journal/removals-and-a-quotas-trim.md))
