@@ -10,6 +10,8 @@
 
 **Fix.** The lock leaves the file's times alone. Open ends by renaming a new note into place, and only then moves them. Nobody can know the new change time beforehand, so for that moment the note also names the modification time that is about to be set.
 
+An independent test of that showed the same wait after SIGTERM during a start, or a start that found its port taken. Close now leaves a note whose proof it has taken over (`TestAProofOutlivesAStopJustAfterAStart`).
+
 **Rejected.** Rewriting the note just after locking leaves a gap, which a kill can hit.
 
 **Cost.** None.

@@ -14,6 +14,8 @@
 
 **Cost.** In that case a group that lags gets a resync in place of the deleted events sooner. A node at its limit spends up to a tenth of one goroutine on weighing, if streams are trimmed all the time.
 
-**What remains.** A home that is no replica knows of no trim until it is being purged, so its limit doesn't wait.
+**The first fix** waited only on the node that had ended the wait. An independent test lost live events after a restart, and with unequal limits. Now any purge that is due is waited for, and a node that has just started gives its shards 10 s to tell it of the trims.
 
-**Tests.** `TestDeletedEventsPushOutNoLiveOnes` and `TestUsageSaysPurgingUntilItsSizesLackTheTrimmedEvents`.
+**What remains.** A home that stays no replica, as a full one does, knows of no trim until it is being purged.
+
+**Tests.** `TestDeletedEventsPushOutNoLiveOnes`, the same `AfterARestart`, and `TestUsageSaysPurgingUntilItsSizesLackTheTrimmedEvents`.

@@ -14,8 +14,10 @@
 
 **Fix.** `storage/excess.go` stops at the first date that it can't afford, or has not listed in full. `split.go` and `rewrite` cut such a file or such packs into pieces. A pack's pieces are dated by their events' times, which thereby order only what had one date. A file remembers the number of its deleted successor, and a pack is no newer than the one that follows it.
 
+A second independent test broke that twice. Each shard's last event got the pass's date, so an old burst outlasted a newer trickle: the date now goes with the last event of any shard. And without room to split, whole shards went again: the limit now [waits](limit-needs-room-to-split.md).
+
 **Rejected.** Ordering everything by events' times: one wrong clock would spare a shard for good. Raising floors to a point inside a file: its cost could only be guessed, and no room would be freed.
 
 **Cost.** After a limit is set or lowered, up to one pass of packs, about 1 GiB, is written again once, and nothing is dropped meanwhile. To split a log file takes as much free room as the file, 64 MiB at most. An Excess leaves a thirty-second more of the limit than it did.
 
-**Test.** `TestTheLimitDropsNothingWhileSomethingMuchOlderStays`, over seeded layouts of files, packs and repairs.
+**Test.** `TestTheLimitDropsNothingWhileSomethingMuchOlderStays`, over seeded layouts of files, packs and repairs, `TestTheLimitDropsAnOldBurstBeforeANewerTrickle` and `TestTheLimitWaitsForRoomRatherThanEmptyAShard`.

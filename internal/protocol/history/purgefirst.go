@@ -1,11 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Trimmed and deleted events wait on the disks for their purge, and count towards a limit on retained bytes meanwhile.
@@ -14,10 +16,11 @@ import (
 
 // purgeFirst is what a node knows of that.
 type purgeFirst struct {
-	// since is when the log went over its limit, or 0, and logBytes is its size then. hurried is set if a wait has been ended since.
-	since    time.Duration
-	logBytes uint64
-	hurried  bool
+	// since is when the log went over its limit, or 0, and logBytes is its size then. weighedAt is when it last weighed since then.
+	since, weighedAt time.Duration
+	logBytes         uint64
+	// startedAt is when this process first looked.
+	startedAt time.Duration
 	// weighing counts the shards that are being weighed. The next round begins no sooner than weighAt.
 	weighing int
 	weighAt  time.Duration
@@ -32,19 +35,29 @@ type weight struct {
 // awaitsPurge reports whether the node should put off giving up its excess. It does that for a bounded time and growth.
 func (h *History) awaitsPurge(usage disk.Usage, now time.Duration) bool {
 	p := &h.purgeFirst
+	p.startedAt = cmp.Or(p.startedAt, now)
 	if len(h.excess(usage)) == 0 {
-		p.since, p.hurried = 0, false
+		p.since = 0
 		return false
 	} else if p.since == 0 {
-		p.since, p.logBytes = now, usage.LogBytes
+		p.since, p.weighedAt, p.logBytes = now, now, usage.LogBytes
 	}
 	h.weighTrims(now)
-	p.hurried = h.hurryTrims(usage.Limit/8) || p.hurried
-	isUntold := func(s *Shard) bool {
-		return s.replica.Progress().IsReplica && s.purging.told != nil && s.purging.told.Purged < s.purging.hurried
+	h.hurryTrims(usage.Limit / 8)
+	if p.weighing > 0 {
+		p.weighedAt = now
 	}
-	purging := p.hurried && (usage.Purging || slices.ContainsFunc(h.shards, isUntold))
-	return (p.weighing > 0 || purging) && usage.LogBytes <= p.logBytes+usage.Limit/8 && now-p.since < 3*usage.PacksWithin
+	// Whoever has ended the wait, the disk hears of it after a checkpoint. That may never come, nor may room for a purge.
+	soon := now-p.weighedAt < timing.PurgePatience
+	waits := p.weighing > 0 || usage.Purging && (soon || !usage.RanOut) || soon && slices.ContainsFunc(h.shards, (*Shard).mayBePurgedSoon)
+	return waits && usage.LogBytes <= p.logBytes+usage.Limit/8 && now-p.since < 3*usage.PacksWithin+timing.PurgePatience
+}
+
+// mayBePurgedSoon reports whether the disk has yet to be told of a purge, or a node that is back has yet to learn of the trims.
+func (s *Shard) mayBePurgedSoon() bool {
+	progress, told := s.replica.Progress(), s.purging.told
+	returning := s.Info().AwaitsReturnOf(s.all.ID()) || s.all.Now()-s.all.purgeFirst.startedAt < timing.PurgePatience
+	return s.keeps() && (told == nil || told.Purged < s.PurgeDue() || returning && !(progress.IsReplica && progress.Ready))
 }
 
 // weighTrims has the disk measure the shards with trims that are neither due nor weighed.
@@ -74,8 +87,8 @@ func (h *History) weighTrims(now time.Duration) {
 	}
 }
 
-// hurryTrims ends the wait of the trims that have been weighed, if they remove so many bytes together, and reports whether it has.
-func (h *History) hurryTrims(least uint64) bool {
+// hurryTrims ends the wait of the trims that have been weighed, if they remove so many bytes together.
+func (h *History) hurryTrims(least uint64) {
 	var waiting []*purging
 	var bytes uint64
 	for _, s := range h.shards {
@@ -84,12 +97,11 @@ func (h *History) hurryTrims(least uint64) bool {
 		}
 	}
 	if bytes == 0 || bytes < least {
-		return false
+		return
 	}
 	for _, p := range waiting {
-		p.due, p.hurried = p.weight.below, p.weight.below
+		p.due = p.weight.below
 	}
-	return true
 }
 
 func sum(sizes []uint64) (bytes uint64) {

@@ -30,9 +30,8 @@ type purging struct {
 	// seen has when this node had first applied the trims below some offsets, and due is the highest whose wait is over.
 	seen []shardmap.Mark
 	due  record.Offset
-	// weight and hurried are for a log that is over its limit. Below hurried, the wait has been ended early (purgefirst.go).
-	weight  weight
-	hurried record.Offset
+	// weight is for a log that is over its limit (purgefirst.go).
+	weight weight
 	// forgotten is what the trims' Forgotten was at forgottenAt.
 	forgotten   record.Floors
 	forgottenAt time.Duration

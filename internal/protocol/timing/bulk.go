@@ -5,6 +5,9 @@ import "time"
 // AgeGrain is how much the ages of the records in a page of repair may differ, however new they are.
 const AgeGrain = time.Second
 
+// PurgePatience is how long a log that is over its limit waits to hear whether trimmed events will make room.
+const PurgePatience = 10 * time.Second
+
 // The budget for bulk flows. See flow/budget.go.
 const (
 	// BulkStep is how often the budget is renewed. A step that begins over BulkTolerance late shows a busy node, and lowers the rate.

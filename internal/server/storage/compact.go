@@ -151,6 +151,10 @@ func (l *recordLog) isSplittable(f *file) (splittable bool) {
 	return splittable
 }
 
+func (l *recordLog) roomToRewrite(bytes int64) uint64 {
+	return uint64(bytes+min(bytes, 2*l.fileBytes)) + maxLastRoom
+}
+
 // A piece is a file that a rewrite makes.
 type piece struct {
 	id    fileID
@@ -175,7 +179,7 @@ func (l *recordLog) rewrite(floors []disk.Floor, files ...*file) (unread *file, 
 	if awaitsRepair {
 		return nil, 0, nil // The damage was found after the file was chosen.
 	}
-	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(largest+min(largest, 2*l.fileBytes))+maxLastRoom {
+	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < l.roomToRewrite(largest) {
 		return nil, 0, nil
 	}
 	var pieces []*piece

@@ -75,7 +75,10 @@ func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardI
 	tooLarge = t.giveUp(units)
 	// A pack is dated by its newest record. If the next are large, they may have many that are older than the chosen ones.
 	if next := l.packs.firstAbove(kept, t.floors, int64(limit/64)); t.isWorthSplitting(next, func(u unit) bool { return !l.pieces[u.pack.id] }) {
-		return size, nil, next
+		if !l.lacksRoomToSplit { // Otherwise the chosen ones must make that room.
+			t.excess = nil
+		}
+		return size, t.excess, next
 	}
 	return size, t.excess, tooLarge
 }
@@ -197,7 +200,7 @@ type trim struct {
 	// over is the history in the files that have yet to be chosen.
 	over int64
 	// spare is how many more bytes of history may be lost.
-	spare float64
+	spare, framing float64
 	// large is the size above which what has one date is worth splitting.
 	large float64
 	// listedTo is the last date whose packs have all been listed.
@@ -209,7 +212,7 @@ type trim struct {
 func (l *recordLog) newTrim(kept keptShards, size, limit uint64) *trim {
 	t := &trim{
 		log: l, kept: kept, over: int64(size - limit), spare: float64(size) - (leastKept+framing)*float64(limit),
-		large:  leastSplit * float64(limit),
+		framing: framing * float64(limit), large: leastSplit * float64(limit),
 		excess: make(map[record.ShardID]disk.Floor), floors: make(map[record.ShardID]disk.Floor),
 	}
 	// Records below the floors may still take room, but they are no longer history.
@@ -238,7 +241,7 @@ func (t *trim) giveUp(units []unit) (tooLarge []unit) {
 		for _, u := range due {
 			raise(all, t.needs(u))
 		}
-		if cost, _ := t.cost(all, math.MaxUint64); cost <= max(t.spare, 0) && (len(due) == 1 || cost <= t.large || t.isOnePass(due)) {
+		if cost, _ := t.cost(all, math.MaxUint64); cost <= t.spareFor(due) && (len(due) == 1 || cost <= t.large || t.isOnePass(due)) {
 			t.choose(all, cost, due...)
 			continue
 		}
@@ -262,6 +265,14 @@ func (t *trim) giveUp(units []unit) (tooLarge []unit) {
 		}
 	}
 	return nil
+}
+
+// spareFor returns how much some units may cost. A large file has little framing, and perhaps no room to be split.
+func (t *trim) spareFor(units []unit) float64 {
+	if len(units) == 1 && units[0].file != nil && t.log.isSplittable(units[0].file) {
+		return max(t.spare+t.framing, 0)
+	}
+	return max(t.spare, 0)
 }
 
 // nextDue takes the units of the first date. It puts back, under a later one, any that would take records of that date.

@@ -122,8 +122,10 @@ type recordLog struct {
 	compactAt time.Time
 	// tooLarge belongs to the janitor too, and has what the last measure could not give up.
 	// unsplit has the packs that it has failed to split, and pieces those that it has made.
-	tooLarge        []unit
-	unsplit, pieces map[packID]bool
+	tooLarge         []unit
+	unsplit, pieces  map[packID]bool
+	lacksRoomToSplit bool
+	warnedOfRoomAt   time.Time
 	// deletePackedAt is when the janitor may delete the next file that has been packed.
 	deletePackedAt time.Time
 

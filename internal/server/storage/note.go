@@ -63,6 +63,8 @@ type note struct {
 	logger *slog.Logger
 	// disproved is set once the note says only how far files are synced.
 	disproved bool
+	// inherited is set if it has taken over an earlier process's proof.
+	inherited bool
 }
 
 func appendSlot(b []byte, key noteKey, value uint64) []byte {
@@ -96,6 +98,7 @@ func (n *note) begin(file *os.File, path string, values noteValues, logger *slog
 		return
 	}
 	maps.Copy(n.values, values)
+	n.inherited = slices.ContainsFunc(slices.Collect(maps.Keys(values)), noteKey.isProof)
 	var b []byte
 	for key, value := range n.values {
 		n.slots[key], b = int64(len(b)), appendSlot(b, key, value)
@@ -192,11 +195,11 @@ func (n *note) disprove() {
 	}
 }
 
-// close voids the note, unless it is disproved.
+// close voids the note, unless it is disproved or inherited. The node may not have used an inherited proof yet.
 func (n *note) close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.disproved && n.file != nil {
+	if (n.disproved || n.inherited) && n.file != nil {
 		n.file.Close()
 		n.file, n.slots = nil, nil
 	}

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -24,8 +27,12 @@ type layout struct {
 const layoutShards, layoutEventBytes = 6, 1000
 
 func (l *layout) write(bytes int) {
+	l.writeTo(bytes, func() int { return min(int(l.rng.ExpFloat64()), layoutShards-1) })
+}
+
+func (l *layout) writeTo(bytes int, pick func() int) {
 	for range bytes / layoutEventBytes {
-		shard := min(int(l.rng.ExpFloat64()), layoutShards-1)
+		shard := pick()
 		l.store.AdvanceClock(l.store.Clock() + 100*time.Millisecond)
 		now, data := l.store.Clock(), make([]byte, layoutEventBytes)
 		for i := range data {
@@ -135,5 +142,77 @@ func TestTheLimitDropsNothingWhileSomethingMuchOlderStays(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// inOnePass packs all that write appends together, and restarts with a limit.
+func inOnePass(t *testing.T, limit uint64, write func(*layout), configure ...func(*machine)) *layout {
+	l := &layout{machine: newMachine(t, append(configure, func(m *machine) { m.tuning.fileBytes = 64 << 20 })...)}
+	write(l)
+	l.stop()
+	l.tuning.packAfter, l.tuning.passBytes, l.tuning.packBytes, l.tuning.packAtBytes = time.Millisecond, 64<<20, 16<<20, 1
+	l.start()
+	l.store.AdvanceClock(50 * time.Hour)
+	l.awaitPacks()
+	l.stop()
+	l.maxBytes = limit
+	return l
+}
+
+func TestTheLimitDropsAnOldBurstBeforeANewerTrickle(t *testing.T) {
+	l := inOnePass(t, 1000<<10, func(l *layout) {
+		l.writeTo(1000<<10, func() int { return 0 })
+		l.writeTo(400<<10, func() int { return 1 })
+	})
+	l.start()
+	l.store.Drop(nil)
+	if l.obey(); l.floors[1].Offset > 0 {
+		t.Fatalf("%d of the newer events have gone", l.floors[1].Offset)
+	}
+}
+
+func TestTheLimitWaitsForRoomRatherThanEmptyAShard(t *testing.T) {
+	d := &smallDisk{FS: vfs.NewMem(), free: smallDiskBytes}
+	l := inOnePass(t, 500<<10, func(l *layout) { l.write(1000 << 10) }, func(m *machine) { m.fs = d })
+	d.exhaust()
+	l.start()
+	l.store.Drop(nil)
+	l.eventually("the janitor has tried", func() bool { return l.store.walks.Load() > 5 })
+	if excess := l.store.Usage().Excess; len(excess) > 0 {
+		t.Fatalf("it gives up %v", excess)
+	}
+	d.setFree(smallDiskBytes / 2)
+	l.obey()
+}
+
+// The oldest file is a third of the log, and the disk has no room for a copy of it.
+func TestTheLimitMakesRoomOnADiskThatCannotSplitAFile(t *testing.T) {
+	if knownbug.Expect(t, "limit-needs-room-to-split", `nothing is given up`) {
+		return
+	}
+	d := &smallDisk{FS: vfs.NewMem(), free: smallDiskBytes}
+	l := &layout{machine: newMachine(t, func(m *machine) { m.fs, m.tuning.fileBytes = d, 400<<10 })}
+	l.write(1200 << 10)
+	l.stop()
+	l.maxBytes = 1200 << 10
+	d.exhaust()
+	d.setFree(300 << 10)
+	l.start()
+	l.store.Drop(nil)
+	l.eventually("the janitor has tried", func() bool { return l.store.walks.Load() > 5 })
+	if len(l.store.Usage().Excess) == 0 {
+		t.Fatal("nothing is given up")
+	}
+}
+
+// A repaired disk dates what it copies by these ages.
+func TestTheAgesInALargeFileDiffer(t *testing.T) {
+	if knownbug.Expect(t, "repair-dates-by-whole-files", `the same age`) {
+		return
+	}
+	l := &layout{machine: newMachine(t, func(m *machine) { m.tuning.fileBytes = 64 << 20 })}
+	l.writeTo(600*layoutEventBytes, func() int { return 0 })
+	if first, last := l.store.Age(0, 1, 0), l.store.Age(0, 1, 599); first-last < 30*time.Second {
+		t.Fatal("records from a minute apart have the same age")
 	}
 }

@@ -147,20 +147,22 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file, frees bool) {
 	l, closedAt := p.records, make(map[*file]time.Time)
 	var waiting []*file
 	var backlog int64
-	due := false
+	due, usage := false, p.space.usage()
 	for _, f := range l.catalog.list() {
 		if l.isActive(f) {
 			continue
 		}
 		// Followers and watchers that are a little behind read the log more cheaply than a pack.
-		if closedAt[f] = cmp.Or(p.closedAt[f], time.Now()); time.Since(closedAt[f]) >= min(p.keepInLog, p.packAfter/8) && l.catalog.anySpan(f, l.needs(floors)) {
+		// But a log at its limit is waiting for its trimmed events to go.
+		closedAt[f] = cmp.Or(p.closedAt[f], time.Now())
+		ripe := time.Since(closedAt[f]) >= min(p.keepInLog, p.packAfter/8) || usage.NearLimit && l.catalog.anySpan(f, l.mayBeTrimmed)
+		if ripe && l.catalog.anySpan(f, l.needs(floors)) {
 			waiting, backlog, due = append(waiting, f), backlog+l.catalog.sizeOf(f), due || p.isDue(f)
 		}
 	}
 	p.closedAt, p.overdue = closedAt, len(waiting) > 0 && p.waited(waiting[0]) > p.packAfter
 	p.unpackedBytes.Store(uint64(backlog))
 	// Files that retention has passed go at once, and on a disk that is short of room so do those that it or a trim has reached.
-	usage := p.space.usage()
 	short := usage.Tight || usage.NearLimit
 	expired := slices.DeleteFunc(slices.Clone(waiting), func(f *file) bool {
 		return l.catalog.anySpan(f, l.retains(floors)) && (!short || !l.catalog.anySpan(f, l.isThinnable))

@@ -26,7 +26,8 @@ import (
 //     however recent, and nor is a directory that another process has opened since, with or without this note.
 //
 // Open takes over the noted boots and term only if both match, and it finds no damage. Damage, a new identity
-// and Close void the note. A failed write leaves only how far the files are synced (unsynced.go).
+// and Close void the note, but Close leaves one that it has taken over, as a crash would.
+// A failed write leaves only how far the files are synced (unsynced.go).
 
 const (
 	notePrefix = "tideline-note-"

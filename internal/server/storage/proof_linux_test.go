@@ -280,3 +280,13 @@ func TestAProofOutlivesACrashJustAsTheLockFileIsTouched(t *testing.T) {
 	m.start()
 	m.wantProof(true)
 }
+
+func TestAProofOutlivesAStopJustAfterAStart(t *testing.T) {
+	m := newMachine(t, onRealDisk, withNote)
+	m.noteBootAndTerm()
+	m.writeEverything(0)
+	m.kill()
+	m.start()
+	m.restart()
+	m.wantProof(true)
+}

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -17,9 +18,13 @@ const piecesPerShard = 16
 // split takes units that are too large, and reports whether it has replaced any. It is for the janitor.
 func (s *Store) split(units []unit, floors []disk.Floor) (changed bool) {
 	byShard := make(map[record.ShardID][]unit)
+	s.records.lacksRoomToSplit = false
 	for _, u := range units {
 		if u.file == nil {
 			byShard[u.pack.shard] = append(byShard[u.pack.shard], u)
+			continue
+		}
+		if !s.hasRoomToSplit(s.records.roomToRewrite(s.records.catalog.sizeOf(u.file))) {
 			continue
 		}
 		if f, generation, err := s.records.rewrite(floors, u.file); isDamage(err) {
@@ -29,10 +34,24 @@ func (s *Store) split(units []unit, floors []disk.Floor) (changed bool) {
 	}
 	p := &purger{cutter{packer: &packer{Store: s, pace: throttle{env: s.env, share: mostPackShare}}}}
 	smallest := max(int64(s.maxBytes)/32/int64(max(len(byShard), 1)), 1)
-	for shard, packs := range byShard {
-		// The newest comes first, since its last event's time goes with the date.
+	var largest uint32
+	for _, u := range units {
+		largest = max(largest, u.pack.size)
+	}
+	if len(byShard) == 0 || !s.hasRoomToSplit(2*uint64(largest)) {
+		return changed
+	}
+	// A date goes with the last event of any shard that has it. The others may have fallen quiet long before.
+	lastMs := make(map[uint64]int64)
+	for _, packs := range byShard {
 		slices.SortFunc(packs, func(a, b unit) int { return cmp.Compare(b.pack.end.offset, a.pack.end.offset) })
-		dater, firstNew := pieceDater{written: packs[0].written}, s.records.packs.next()
+		lastMs[packs[0].written] = max(lastMs[packs[0].written], s.records.lastEventMs(packs[0].pack))
+	}
+	for shard, packs := range byShard {
+		if s.records.lacksRoomToSplit {
+			break
+		}
+		dater, firstNew := pieceDater{written: packs[0].written, lastMs: lastMs[packs[0].written], date: packs[0].written + 1}, s.records.packs.next()
 		var bytes int64
 		for _, u := range packs {
 			bytes += u.history
@@ -41,9 +60,13 @@ func (s *Store) split(units []unit, floors []disk.Floor) (changed bool) {
 		for _, u := range packs {
 			dater.latest = u.written
 			count := max(int(u.history/share), 1)
-			if s.space.poll(); p.awaitRoom() && p.split(u.pack, count, &dater) {
+			room := 2 * uint64(u.pack.size)
+			if s.space.poll(); !p.awaitRoom() || !s.hasRoomToSplit(room) {
+				break
+			}
+			if p.split(u.pack, count, &dater) {
 				changed = true
-			} else {
+			} else if s.hasRoomToSplit(room) {
 				s.records.unsplit[u.pack.id] = true
 			}
 		}
@@ -56,18 +79,41 @@ func (s *Store) split(units []unit, floors []disk.Floor) (changed bool) {
 	return changed
 }
 
+// hasRoomToSplit says so if there is none. The limit then waits, since to give up a whole pack would take the newest events of its shard.
+func (s *Store) hasRoomToSplit(bytes uint64) bool {
+	l := s.records
+	if free, err := s.dir.fs.GetDiskUsage(s.dir.path); !s.space.usage().RanOut && (err != nil || free.AvailBytes >= bytes) {
+		return true
+	}
+	if l.lacksRoomToSplit = true; time.Since(l.warnedOfRoomAt) >= noRoomLogEvery {
+		l.warnedOfRoomAt = time.Now()
+		s.logger.Error("--max-bytes has no room to split the oldest records from newer ones: free some space, or lower the limit further", "bytes", bytes, "dir", s.dir.path)
+	}
+	return false
+}
+
+// lastEventMs returns the time of a pack's last event, or 0.
+func (l *recordLog) lastEventMs(info packInfo) int64 {
+	for _, s := range slices.Backward(l.packs.stretchesOf(info)) {
+		q := record.Query{Shard: info.shard, Filter: record.Filter{Class: record.Streams}, Backward: true, MaxRecords: 1, MaxBytes: 1}
+		if page := l.read(q.In(s)); len(page.Entries) > 0 {
+			return page.Entries[0].Record.Fields().Time()
+		}
+	}
+	return 0
+}
+
 func (p *packs) next() packID {
 	p.work.Lock()
 	defer p.work.Unlock()
 	return p.nextID
 }
 
-// A pieceDater dates one shard's pieces, from the newest back, by how far their events' times lie before its last.
+// A pieceDater dates one shard's pieces, from the newest back, by how far their events' times lie before lastMs.
 // Those times only order the pieces of one date, so a wrong clock can't put them before any other records.
 type pieceDater struct {
 	written uint64
 	lastMs  int64
-	dated   bool
 	// date is the last that was given, and latest the pack's own.
 	date, latest uint64
 }
@@ -80,10 +126,6 @@ func (d *pieceDater) dateOf(piece []record.Entry) uint64 {
 		}
 	}
 	d.lastMs = cmp.Or(d.lastMs, latestMs)
-	if !d.dated {
-		d.date, d.dated = d.written, true
-		return d.date
-	}
 	d.date = min(d.date-min(d.date, 1), d.latest)
 	if latestMs > 0 && latestMs < d.lastMs {
 		d.date = min(d.date, d.written-min(uint64(d.lastMs-latestMs)*1000, d.written))

@@ -313,9 +313,10 @@ func (s *Store) Close() (err error) {
 		s.listers.stop()
 		s.measurers.stop()
 		s.background.Wait()
-		s.note.close()
 		s.records.close()
-		err = errors.Join(ignoreGaveUp(s.raft.db.close()), s.lock.Close())
+		err = ignoreGaveUp(s.raft.db.close())
+		s.note.close()
+		err = errors.Join(err, s.lock.Close())
 	})
 	return cmp.Or(s.failure(), err)
 }

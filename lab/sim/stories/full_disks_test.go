@@ -102,3 +102,19 @@ func TestAnIdleClusterIsNotOverloadedAfterItsDisksHaveStalled(t *testing.T) {
 	s.Run(time.Second)
 	atMost(s, "heartbeats that told of overload", len(*said), 0)
 }
+
+// The others purge the deleted events while one node is down, which then comes back over its limit.
+func TestDeletedEventsPushOutNoLiveOnesAfterARestart(t *testing.T) {
+	s := begin(t, sim.Config{MaxBytes: 100_000, Retention: 24 * time.Hour})
+	s.WaiveLost() // The checker knows of only one limit.
+	_, _, restarted := s.cast()
+	s.appendKilobytes("oldest", 20)
+	s.appendKilobytes("runaway", 70)
+	restarted.Stop()
+	s.client.Delete("runaway", nil).Must()
+	s.Run(12 * memdisk.PacksWithin)
+	restarted.Volume.MaxBytes = 60_000
+	restarted.Start()
+	s.Run(15 * time.Second)
+	s.expect(len(s.client.Read("oldest")) == 20, "%d of 20 old events are left", len(s.client.Read("oldest")))
+}
