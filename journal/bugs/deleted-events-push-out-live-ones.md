@@ -14,7 +14,7 @@
 
 **Cost.** In that case a group that lags gets a resync in place of the deleted events sooner. A node at its limit spends up to a tenth of one goroutine on weighing, if streams are trimmed all the time.
 
-**The first fix** waited only on the node that had ended the wait. An independent test lost live events after a restart, and with unequal limits. Now any purge that is due is waited for, and a node that has just started gives its shards 10 s to tell it of the trims.
+**The first fix** waited only on the node that had ended the wait. An independent test lost live events after a restart, and with unequal limits. Now any purge that is due is waited for, also through the 30 s until every replica's next checkpoint, its log files are packed at once, and a node that has just started gives its shards 10 s to tell it of the trims.
 
 **What remains.** A home that stays no replica, as a full one does, knows of no trim until it is being purged.
 

@@ -47,10 +47,10 @@ func (h *History) awaitsPurge(usage disk.Usage, now time.Duration) bool {
 	if p.weighing > 0 {
 		p.weighedAt = now
 	}
-	// Whoever has ended the wait, the disk hears of it after a checkpoint. That may never come, nor may room for a purge.
-	soon := now-p.weighedAt < timing.PurgePatience
+	// Whoever has ended the wait, the disk hears of it after every replica's next checkpoint. That may never come, nor may room for a purge.
+	soon := now-p.weighedAt < timing.CheckpointAfter+timing.PurgePatience
 	waits := p.weighing > 0 || usage.Purging && (soon || !usage.RanOut) || soon && slices.ContainsFunc(h.shards, (*Shard).mayBePurgedSoon)
-	return waits && usage.LogBytes <= p.logBytes+usage.Limit/8 && now-p.since < 3*usage.PacksWithin+timing.PurgePatience
+	return waits && usage.LogBytes <= p.logBytes+usage.Limit/8 && now-p.since < 3*usage.PacksWithin+timing.CheckpointAfter+timing.PurgePatience
 }
 
 // mayBePurgedSoon reports whether the disk has yet to be told of a purge, or a node that is back has yet to learn of the trims.
