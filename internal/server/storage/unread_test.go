@@ -91,7 +91,8 @@ func TestALossStandsWhileItsFileLacksABatch(t *testing.T) {
 
 func TestPacksThatGoWithoutRoomForAManifestAreNoLoss(t *testing.T) {
 	var full atomic.Bool
-	m, log := packedLog(t, 2, 100, failing(&full, manifestName+tempSuffix, syscall.ENOSPC, errorfs.OpFileWrite))
+	// After a write that found no room, the packer would rest.
+	m, log := packedLog(t, 2, 100, failing(&full, manifestName+tempSuffix, syscall.ENOSPC, errorfs.OpFileSyncData))
 	full.Store(true)
 	log.Fill(t, m, 100) // The manifest never has these.
 	m.eventually("all is packed", func() bool { return len(m.files(logDir, logSuffix)) == 0 })
