@@ -205,9 +205,14 @@ func (s *story) found(calm bool) {
 		s.anyNode().Restart()
 	}
 	s.Weather = sim.Weather{}
-	// With many shards and restarts, the epoch store's log alone can fill the smallest disk. The operator then gives it more room.
+	s.awaitStart("the founding")
+}
+
+// awaitStart waits for nodes that have started before any load. With many shards and restarts,
+// the epoch store's log alone can fill the smallest disk. The operator then gives it more room.
+func (s *story) awaitStart(what string) {
 	noticed := s.Now() + 10*time.Second
-	s.Await("the founding", func() error {
+	s.Await(what, func() error {
 		for _, n := range s.Nodes {
 			if n.RanOut > 0 && s.Now() > noticed {
 				n.Volume.Capacity = sim.AmpleCapacity

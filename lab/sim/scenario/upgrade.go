@@ -15,7 +15,7 @@ func (s *story) upgrade(calm bool) {
 	for _, n := range s.Nodes {
 		n.Stop()
 		n.Start()
-		s.Await("the upgrade of a node", s.Exposed)
+		s.awaitStart("the upgrade of a node")
 	}
 	var finish func()
 	finish = func() {

@@ -279,7 +279,30 @@ func TestABackwardReadDoesNotTakeAStreamOfUnsureEventsForANewOne(t *testing.T) {
 	s := begin(t, sim.Config{})
 	survivor, _ := s.deposeWith(appendOnce("stranded"))
 	s.rebuildFrom(survivor)
-	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), Backward: true}), clientcore.ErrLost)
+	s.expectError(s.firstNewsBackward(orders), clientcore.ErrLost)
+	s.firstNewsBackward("new").Must()
+	s.client.Append("other", "after the loss").Must()
+	s.expectError(s.firstNewsBackward(orders), clientcore.ErrLost)
+}
+
+// firstNewsBackward returns the first page of a backward read that fails, has an event or ends the read.
+// A page that has passed other records, such as the first after a leap, stops short of a loss.
+func (s *story) firstNewsBackward(stream string) *sim.Op {
+	s.t.Helper()
+	for to := (*uint64)(nil); ; {
+		op := s.client.Scan(0, &api.Scan{Filter: sim.Stream(stream), To: to, Backward: true})
+		op.Wait()
+		page := op.Response
+		if op.Err != nil || len(page.Entries) > 0 || page.Next <= page.Horizon {
+			return op
+		}
+		s.expect(page.Next < page.End, "a page got nowhere: %v", page)
+		info := s.Map().Shards[0]
+		for _, used := range info.Skipped.Gaps(record.Range{From: record.Offset(page.Next), To: record.Offset(page.End)}) {
+			s.expect(!info.LostOrUnsure().Overlaps(used), "a page passed a loss in silence: %v", page)
+		}
+		to = &page.Next
+	}
 }
 
 func TestALookUpListsNoUnsureUpdate(t *testing.T) {
