@@ -46,7 +46,6 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 
 - A renewal can be dropped if its caller hangs up at once, and clients that are starved of CPU lose leases in bulk. ([Details](../journal/measurements/starved-holders-and-nodes.md))
 - A package's member on a very slow event loop can lose its membership, and its events repeat. ([Details](../journal/bugs/slow-python-loop-loses-a-lease.md))
-- A tenant that reaches its own share of a shard's state ends other tenants' held leases, whose holders may only be cut off. State a linger to keep one. ([Details](../journal/reviews/tests-changed-with-the-fixes-after-0-5-0.md))
 - A holder gives up its lease if answers take over half the TTL. ([Details](../journal/bugs/go-drops-a-slow-renewal.md))
 - Behind a balancer, a frozen node holds plain callers for about 3 s, which ends shorter leases. It has also cost TypeScript a few locks, untraced. ([Details](../journal/bugs/one-address-loses-locks-to-a-frozen-node.md))
 - Holders that stay cut off with a node for longer than `--away-after` lose leases that have no linger. ([Details](../journal/bugs/holders-cut-off-beyond-away-after.md))

@@ -6,8 +6,10 @@
 
 **Fix.** A write that would fit without the held leases is taken, and those that were marked first then expire until it does fit (`registry/giveway.go`). The shard's room decides that, so it holds for registrations, values, saved cursors, timers and groups alike. A write that would not fit even so ends no lease. Only marked leases without a linger give way, so none ends before a whole TTL.
 
+**A regression.** At first leases expired until the write fitted by its own rule. An independent test had one timer end 173 of 450 live leases, since timers may fill only half of a shard. An independent review found that a tenant at its share ended other tenants' leases. Now they expire only while the shard is over its whole limit, or their own tenant over its share.
+
 The expiries follow the write in the log, since it has its offset before it is judged. A failover between the two leaves the shard one write over its limit, until the next write that needs room.
 
 **Cost.** A live holder that is cut off can lose its incarnation before `--away-after` while its shard is full, also to another tenant's writes. [Promise 37 says so](../amended-promises.md#37-held-leases-give-way). A full shard walks its leases once more in each sweep in which a write lacks room.
 
-**Test.** `TestHeldLeasesGiveWayWhenRoomIsShort`.
+**Tests.** `TestHeldLeasesGiveWayWhenRoomIsShort`, `TestATimerEndsNoHeldLeaseWhileTheShardHasRoom` and `TestATenantPaysForItsShareOnlyWithItsOwnEntries`.

@@ -27,6 +27,9 @@ type Shares[Holder ~uint64] struct {
 // Total returns how much all holders hold together.
 func (a *Shares[Holder]) Total() int { return a.total }
 
+// Of returns what one holder has. Holder 0 has no share of its own.
+func (a *Shares[Holder]) Of(holder Holder) int { return a.byHolder[holder] }
+
 // Add charges n to a holder, whatever the limit. A negative n gives it back.
 func (a *Shares[Holder]) Add(holder Holder, n int) {
 	if n == 0 {

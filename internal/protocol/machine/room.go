@@ -40,14 +40,8 @@ type Room struct {
 	// Yielding, if set, returns the part of the room whose entries give way to others, or nil.
 	// Their machine must remove them while the room is Overdrawn.
 	Yielding func() *fairshare.Account
-	// debtors have been given room that such entries still take.
-	debtors []debtor
-}
-
-// A debtor is a tenant, and the limit that its write was judged by.
-type debtor struct {
-	tenant access.Tenant
-	limit  int
+	// debtors have been given room that such entries still take. Tenant 0 stands for the whole room.
+	debtors []access.Tenant
 }
 
 // NewRoom returns a room of so many bytes.
@@ -80,10 +74,22 @@ func (r *Room) fitsOnceYielded(c Charge, limit int) bool {
 	return yielding != nil && r.Projected().FitsWithout(yielding, c.Tenant, c.Bytes, limit)
 }
 
-// Overdrawn reports whether some tenant is beyond its share until more entries give way.
+// Overdrawn reports whether the room is beyond its limit, or a tenant beyond its share, until more entries give way.
+// Others' yielding entries don't narrow a tenant's share, so it pays for that only with its own.
 func (r *Room) Overdrawn() bool {
-	r.debtors = slices.DeleteFunc(r.debtors, func(d debtor) bool { return r.Projected().Fits(d.tenant, 0, d.limit) })
+	r.debtors = slices.DeleteFunc(r.debtors, func(tenant access.Tenant) bool {
+		limit := r.limit
+		if yielding := r.Yielding(); tenant != 0 && yielding != nil {
+			limit += yielding.Total() - yielding.Of(tenant)
+		}
+		return r.Projected().Fits(tenant, 0, limit)
+	})
 	return len(r.debtors) > 0
+}
+
+// Claims reports whether a tenant's entry would pay for what Overdrawn has last found.
+func (r *Room) Claims(tenant access.Tenant) bool {
+	return slices.Contains(r.debtors, 0) || slices.Contains(r.debtors, tenant)
 }
 
 // Forgive says that no entry is left to give way.
@@ -99,8 +105,11 @@ func (r *Room) ReserveWithin(from, to Charge, limit int) bool {
 	used.Add(from.Tenant, -from.Bytes)
 	fits := to.Bytes <= from.Bytes || used.Fits(to.Tenant, to.Bytes, limit)
 	if !fits && r.fitsOnceYielded(to, limit) {
-		if fits = true; !slices.Contains(r.debtors, debtor{to.Tenant, limit}) {
-			r.debtors = append(r.debtors, debtor{to.Tenant, limit})
+		fits = true
+		for _, debtor := range []access.Tenant{0, to.Tenant} {
+			if !slices.Contains(r.debtors, debtor) {
+				r.debtors = append(r.debtors, debtor)
+			}
 		}
 	}
 	if !fits {

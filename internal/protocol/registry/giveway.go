@@ -12,7 +12,8 @@ import (
 
 // A lease that is held on a guess is most likely dead, so it must not cost anybody a write:
 //
-//	A write that fits without the held leases is taken, and those that were marked first then expire until it fits.
+//	A write that fits without the held leases is taken. Those that were marked first then expire
+//	while the shard is over its limit, and the writing tenant's own while that is over its share.
 //
 // Only marked leases give way, so none ends before a whole TTL has passed.
 
@@ -64,11 +65,13 @@ func (m *Machine) heldRoom() *fairshare.Account {
 func (l *Leases) GiveWay(offset record.Offset) (expiries []Expiry) {
 	for len(expiries) < expiriesPerSweep && l.room.Overdrawn() {
 		held := l.listHeld()
-		if len(held.queue) == 0 {
+		i := slices.IndexFunc(held.queue, func(reg *Registration) bool { return l.room.Claims(reg.charge().Tenant) })
+		if i < 0 {
 			l.room.Forgive() // The rest have been renewed meanwhile.
 			break
 		}
-		reg := held.queue[0]
+		reg := held.queue[i]
+		copy(held.queue[1:], held.queue[:i])
 		held.queue = held.queue[1:]
 		machine.Exchange(&held.room, reg.charge(), machine.Charge{})
 		if l.mayGiveWay(l.find(reg.Incarnation)) {

@@ -65,8 +65,10 @@ type lease struct {
 	noted bool
 	// among is how many instances of its service were serving when it was last heard.
 	among uint32
-	// markedEarlier is set if its silence is counted from a change of writer, though it had been marked by then.
+	// markedEarlier is set if its silence is counted from a change of writer, though it had been marked well before.
 	markedEarlier bool
+	// flippedAt is when this replica applied its last mark or revival, or 0.
+	flippedAt time.Duration
 }
 
 func newLease(reg *Registration, t timer, b silence.Basis) lease {
@@ -135,7 +137,8 @@ func (l *Leases) restart(now, doubtLimit time.Duration) {
 		}
 		t.silence.Basis, t.silence.Client = silence.Guessed, client
 		t.renewer, t.renewedHere, t.returned, t.among = client.Tenant, false, false, t.serving()
-		t.markedEarlier, t.noted = t.Unheard, false
+		isRecent := t.flippedAt > 0 && now-t.flippedAt <= renewalGap(t.silence.TTL) // The rest of its outage may be unmarked.
+		t.markedEarlier, t.noted = t.Unheard && !isRecent, false
 	}
 	l.warning.all.anyGuessed = len(l.leases) > l.table.unheard
 	l.warning.unflooded = l.warning.all
@@ -193,6 +196,9 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	}
 	if e.Record.Kind() == record.Updated {
 		if t := l.find(reg.Incarnation); t != nil {
+			if t.Unheard != reg.Unheard {
+				t.flippedAt = now
+			}
 			t.follow(reg)
 			l.warning.note(t) // A revival that was slow to be committed may be late already.
 		}

@@ -3,6 +3,7 @@ package registry
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -22,29 +23,42 @@ func (l *Leases) heardAmong(t *lease) uint32 {
 }
 
 // silentWith counts the instances of a lease's service that may have fallen silent at the same moment, and still are.
-// It looks back from the lease's last renewal, so in an outage the later marks count the most.
-//
-// The count is kept for the service's other marks in this sweep, so that none costs more than one walk over the leases.
+// The count is kept for the service's other marks in this sweep, so that none walks over the leases again.
 func (l *Leases) silentWith(t *lease) int {
 	count, counted := l.due.together[t.service]
 	if counted {
 		return count
 	}
+	var silent []*lease
+	latest := t // After a grace, a whole outage lapses in one sweep.
 	for _, c := range t.service.chunks {
 		for _, reg := range c.live {
 			other := l.find(reg.Incarnation)
 			if other == nil || reg.Draining || !other.silence.Missed(l.doubt.judged) || other.Unheard && other.markedEarlier {
 				continue
 			}
-			earlier, gap := t.silence.Heard-other.silence.Heard, renewalGap(other.silence.TTL)
-			if earlier <= gap && -earlier <= max(renewalGap(t.silence.TTL)-gap, timing.Sweep) {
-				count++
+			if silent = append(silent, other); other.lapse.deadline <= l.doubt.judged && other.silence.Heard > latest.silence.Heard {
+				latest = other
 			}
 		}
 	}
+	count = max(countBackFrom(t, silent), countBackFrom(latest, silent))
 	if l.due.together == nil {
 		l.due.together = map[*service]int{}
 	}
 	l.due.together[t.service] = count
+	return count
+}
+
+// countBackFrom looks back from a lease's last renewal, so in an outage the later marks count the most.
+// Two that this writer has never heard may have fallen silent together, whatever a note says of one.
+func countBackFrom(t *lease, silent []*lease) (count int) {
+	for _, other := range silent {
+		earlier, gap := t.silence.Heard-other.silence.Heard, renewalGap(other.silence.TTL)
+		if earlier <= gap && -earlier <= max(renewalGap(t.silence.TTL)-gap, timing.Sweep) ||
+			t.silence.Basis == silence.Guessed && other.silence.Basis == silence.Guessed {
+			count++
+		}
+	}
 	return count
 }

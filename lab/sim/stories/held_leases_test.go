@@ -136,3 +136,46 @@ func TestHeldLeasesGiveWayWhenRoomIsShort(t *testing.T) {
 		})
 	}
 }
+
+// Timers may fill only half of a shard, but the other half is still there.
+func TestATimerEndsNoHeldLeaseWhileTheShardHasRoom(t *testing.T) {
+	const each, fit = 8 << 10, 16
+	s := beginBesideADeadNode(t, node.Tuning{MaxStateBytes: fit * (each + api.StateEntryBytes + 100)})
+	for i := range fit * 3 / 4 {
+		in := &api.Instance{Service: billing, Instance: fmt.Sprint(i), TtlMs: uint32(ttl.Milliseconds()), Meta: map[string]string{"m": strings.Repeat("x", each)}}
+		s.client.Write(&api.Write{Name: billing, Register: in}).Must()
+	}
+	s.Run(ttl + time.Second)
+	s.setTimer(time.Hour, orders, "t").Must()
+	s.Run(time.Second)
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+}
+
+func TestAnOutageRefillsTheListThoughItsWriterFailsMeanwhile(t *testing.T) {
+	const long = 6 * time.Second
+	for after := time.Second; after < long; after += time.Second / 2 {
+		for name, fail := range map[string]func(*story, *sim.Node){
+			"crash":  func(_ *story, n *sim.Node) { n.Crash() },
+			"freeze": func(s *story, n *sim.Node) { n.Pause(); s.Run(600 * time.Millisecond); n.Resume() },
+		} {
+			s := newStory(t, sim.Config{})
+			var leases []*sim.Lease
+			for i := range 10 {
+				in := &api.Instance{Service: billing, Instance: fmt.Sprint(i), TtlMs: uint32(long.Milliseconds()), LingerMs: new(uint32(120_000))}
+				holder := s.NewClient() // One client would renew them all together.
+				leases = append(leases, holder.Keep(holder.Write(&api.Write{Name: billing, Register: in}).Must()))
+				s.Run(long / 30)
+			}
+			s.Run(long)
+			for _, lease := range leases[:8] {
+				lease.Abandon()
+			}
+			s.Run(after)
+			fail(s, s.Writer(0))
+			s.Run(2 * long)
+			if offered := s.client.Offered(billing); len(offered) != 8 {
+				t.Errorf("with a %s after %v, %v are offered", name, after, offered)
+			}
+		}
+	}
+}
