@@ -11,7 +11,7 @@
 | Clients go by the size in the latest mark | One more death during an outage would drop all that were cut off. |
 | Count all that were marked since the lease was last heard | The last dead of steady churn are then a majority. |
 
-**A regression.** An independent test of this fix crashed or froze the writer during an outage, and lists were not refilled. A grace made the whole outage lapse in one sweep, which counted back only from its first mark. And the new writer took the noted, the unnoted and the just marked for three outages. A sweep now also counts back from its latest lapse. Leases that the writer has never heard count together, with those marked within 0.4 of a TTL before it began. So deaths in about the last TTL before a crash are taken for one outage.
+**A regression.** An independent test of this fix crashed or froze the writer during an outage, and lists were not refilled. A grace made the whole outage lapse in one sweep, which counted back only from its first mark. And the new writer took the noted, the unnoted and the just marked for three outages. A sweep now also counts back from its latest lapse. Leases that the writer has never heard count together, with those marked within 0.4 of a TTL before it began, which also count towards the size. So deaths in about the last TTL before a crash are taken for one outage.
 
 **Cost.** Holders that lose the cluster over more than about a TTL, a few at a time, no longer refill their list. Marks still empty no service, so the last to die is offered while none is heard. Two of three that really die together are still taken for an outage. A sweep that marks a lease walks its service once.
 

@@ -19,7 +19,7 @@ type dueFlips struct {
 	index map[access.Tenant]int
 	turn  int
 	// together has the counts of silentWith.
-	together map[*service]int
+	together map[*service]outage
 }
 
 type dueFlip struct {

@@ -16,15 +16,23 @@ func renewalGap(ttl time.Duration) time.Duration { return ttl * 2 / 5 }
 // heardAmong returns the size that a lease's mark states. That is 1, which refills only an empty
 // list, unless over half of the service fell silent together with it.
 func (l *Leases) heardAmong(t *lease) uint32 {
-	if 2*l.silentWith(t) > max(int(t.among), t.service.serving) {
-		return t.among
+	o := l.silentWith(t)
+	among := int(t.among)
+	if t.silence.Basis == silence.Guessed { // This writer began when some of them had been marked.
+		among = max(among, t.service.serving+o.marked)
+	}
+	if 2*o.silent > max(among, t.service.serving) {
+		return uint32(among)
 	}
 	return 1
 }
 
+// An outage counts the instances of a service that fell silent together, and those of them that are marked.
+type outage struct{ silent, marked int }
+
 // silentWith counts the instances of a lease's service that may have fallen silent at the same moment, and still are.
 // The count is kept for the service's other marks in this sweep, so that none walks over the leases again.
-func (l *Leases) silentWith(t *lease) int {
+func (l *Leases) silentWith(t *lease) outage {
 	count, counted := l.due.together[t.service]
 	if counted {
 		return count
@@ -42,9 +50,12 @@ func (l *Leases) silentWith(t *lease) int {
 			}
 		}
 	}
-	count = max(countBackFrom(t, silent), countBackFrom(latest, silent))
+	count = countBackFrom(t, silent)
+	if later := countBackFrom(latest, silent); later.silent > count.silent {
+		count = later
+	}
 	if l.due.together == nil {
-		l.due.together = map[*service]int{}
+		l.due.together = map[*service]outage{}
 	}
 	l.due.together[t.service] = count
 	return count
@@ -52,12 +63,14 @@ func (l *Leases) silentWith(t *lease) int {
 
 // countBackFrom looks back from a lease's last renewal, so in an outage the later marks count the most.
 // Two that this writer has never heard may have fallen silent together, whatever a note says of one.
-func countBackFrom(t *lease, silent []*lease) (count int) {
+func countBackFrom(t *lease, silent []*lease) (count outage) {
 	for _, other := range silent {
 		earlier, gap := t.silence.Heard-other.silence.Heard, renewalGap(other.silence.TTL)
 		if earlier <= gap && -earlier <= max(renewalGap(t.silence.TTL)-gap, timing.Sweep) ||
 			t.silence.Basis == silence.Guessed && other.silence.Basis == silence.Guessed {
-			count++
+			if count.silent++; other.Unheard {
+				count.marked++
+			}
 		}
 	}
 	return count
