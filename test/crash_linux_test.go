@@ -104,13 +104,18 @@ func TestAfterACrashANodeWaitsUnlessItsDiskIsProved(t *testing.T) {
 		localcluster.CutPower(c.Node(1))
 		c.expectWait()
 	})
-	t.Run("a second process", func(t *testing.T) {
-		t.Parallel()
-		c := startBesideDead(t, func(cluster) {})
-		if out, _ := exec.Command(c.Binary(), "serve", "--data", c.Node(1).Dir, "--listen", "127.0.0.1:0", "--advertise", c.Node(1).Addr, "--join", strings.Join(c.Addrs(), ",")).CombinedOutput(); !strings.Contains(string(out), "in use") {
-			t.Fatalf("the second process said: %s", out)
-		}
-		c.Node(1).Kill()
-		c.expectWait()
-	})
+}
+
+// It is refused the lock, and so has changed nothing.
+func TestASecondProcessLeavesTheProofAlone(t *testing.T) {
+	t.Parallel()
+	c := startBesideDead(t, func(cluster) {})
+	if out, _ := exec.Command(c.Binary(), "serve", "--data", c.Node(1).Dir, "--listen", "127.0.0.1:0", "--advertise", c.Node(1).Addr, "--join", strings.Join(c.Addrs(), ",")).CombinedOutput(); !strings.Contains(string(out), "in use") {
+		t.Fatalf("the second process said: %s", out)
+	}
+	c.Node(1).Kill()
+	check(t, c.Node(1).Start())
+	for _, stream := range c.appendToEveryShard("after") {
+		c.expect("before on-two after", stream)
+	}
 }

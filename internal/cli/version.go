@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
-// release is the one that this tree leads to. CHANGELOG.md lists the earlier ones. The packages carry it too.
-const release = "0.6.0"
+// release is the one that this tree leads to. CHANGELOG.md lists the earlier ones. The packages carry its number too.
+const release = "0.6.0-dev"
 
 func newVersionCommand() *cobra.Command {
 	var asJSON bool

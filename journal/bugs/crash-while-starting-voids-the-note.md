@@ -16,4 +16,4 @@ An independent test of that showed the same wait after SIGTERM during a start, o
 
 **Cost.** None.
 
-**Tests.** `TestAProofOutlivesAStartThatNeverEnds` and `TestAProofOutlivesACrashJustAsTheLockFileIsTouched`.
+**Tests.** `TestASecondProcessLeavesTheProofAlone` replaces a case that expected the wait. `TestAProofOutlivesAStartThatNeverEnds` and `TestAProofOutlivesACrashJustAsTheLockFileIsTouched`.

@@ -23,7 +23,7 @@ func TestThePackagesCarryTheVersionOfTheRelease(t *testing.T) {
 		}
 		return string(match[1])
 	}
-	release := find("internal/cli/version.go", `const release = "(.*)"`)
+	release := find("internal/cli/version.go", `const release = "([0-9.]+)`)
 	for file, pattern := range map[string]string{
 		"package.json": `"version": "(.*)"`, "package-lock.json": `"version": "(.*)"`, "clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
 	} {
