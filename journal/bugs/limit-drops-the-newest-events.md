@@ -21,3 +21,5 @@ A second independent test broke that twice. Each shard's last event got the pass
 **Cost.** After a limit is set or lowered, up to one pass of packs, about 1 GiB, is written again once, and nothing is dropped meanwhile. To split a log file takes as much free room as the file, 64 MiB at most. An Excess leaves a thirty-second more of the limit than it did.
 
 **Test.** `TestTheLimitDropsNothingWhileSomethingMuchOlderStays`, over seeded layouts of files, packs and repairs, `TestTheLimitDropsAnOldBurstBeforeANewerTrickle` and `TestTheLimitWaitsForRoomRatherThanEmptyAShard`.
+
+**A failure of the property test.** One seed stuck in a fifth of its runs under the race detector. It had restarted in the middle of a pass and without a packer, which no real node does, so the pass's second copies stayed. Such a restart now keeps its packer. 640 runs then passed.

@@ -48,11 +48,15 @@ func (l *layout) writeTo(bytes int, pick func() int) {
 // restart has files, passes and packs of any size that the limit allows.
 func (l *layout) restart(limit int) {
 	now := l.store.Clock()
+	mayBeInAPass := l.tuning.packAfter > 0 && l.store.records.catalog.fileCount() > 0
 	l.stop()
 	l.maxBytes, l.tuning.fileBytes = uint64(limit), 64<<10<<l.rng.IntN(5)
 	l.tuning.passBytes, l.tuning.packBytes, l.tuning.packAtBytes = 64<<20, []int64{3 << 10, 32 << 10, 1 << 20}[l.rng.IntN(3)], 1<<30
 	if l.tuning.packAfter = time.Duration(l.rng.IntN(2)) * time.Second; limit > 0 {
 		l.tuning.fileBytes, l.tuning.passBytes = int64(limit/16), int64(limit/16)
+	}
+	if mayBeInAPass { // Its records are on the disk twice until a packer ends it, and a real node always has one.
+		l.tuning.packAfter = time.Second
 	}
 	l.steps = append(l.steps, fmt.Sprintf("restart with %+v", []any{limit, l.tuning.fileBytes, l.tuning.packBytes, l.tuning.packAfter}))
 	l.start()
