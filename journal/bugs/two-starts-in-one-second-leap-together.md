@@ -11,3 +11,5 @@
 **Cost.** None. Clocks that are set back between the two starts can still repeat offsets, since the disks have nothing else to go by.
 
 **Test.** `TestTwoStartsFromTheSameSnapshotsInOneSecondGiveNoOffsetTwice`.
+
+The mutant 23w then survived its story, whose two sides had leapt together. The parent now starts half a second later, and the story catches it again.

@@ -108,8 +108,8 @@ func TestOfTwoCopiesTheLaterGoesOn(t *testing.T) {
 	s.NewClientOf(second...).Append(orders, "after").Must()
 }
 
-// Both sides have written the same offsets, and the parent's disks have checkpoints of theirs.
-// The sides start in the same second, so their leaps land together and neither leap overrules those checkpoints.
+// Both sides have written, and the parent's disks have checkpoints of theirs.
+// The parent starts a little later, so those lie beyond the moved cluster's leap, which doesn't overrule them.
 func TestDisksOfAMovedClustersParentBringNothingOfTheirOwn(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{CheckpointBytes: 1}})
 	s.WaivePromises() // The checkers know of one history.
@@ -119,6 +119,7 @@ func TestDisksOfAMovedClustersParentBringNothingOfTheirOwn(t *testing.T) {
 		n.Crash()
 	}
 	moved := s.startCopies(old)
+	s.Run(500 * time.Millisecond)
 	for _, n := range old {
 		n.Start()
 	}
