@@ -58,7 +58,7 @@ Each of these was seen, or follows from the code. A passing test may accept it, 
 - In a namespace that trims at its quota, a deletion can wait for seconds, or for a quorum. Quotas can also miscount by up to an eighth after a restart of all nodes. ([Details](../journal/removals-and-a-quotas-trim.md))
 - A Go client without a lease can't connect where a dial takes over 3 s. On starved cores, a package's client with thousands of watches can get no events for a while.
 - A handler that never returns holds its stream for good. ([Details](../journal/bugs/event-that-crashes-its-member-is-never-parked.md))
-- Clients that return from a long outage, or begin together in thousands, can wait for over 10 s. A zone's return on nearly full links holds appends for seconds.
+- Clients that return from a long outage, or begin together in thousands, can wait for over 10 s. A node's restart or a zone's return on nearly full links holds appends for seconds.
 - Clusters with no CPU to spare, relayed clients on small machines, and loads of several times the reference have waits of seconds or collapse. ([Details](../docs/performance.md#separate-machines))
 - A second silence of a node, a stall of every disk, a herd of watchers and a repair over a longer route all take longer than their aims, untraced. ([Details](../journal/the-longer-failover.md))
 - On a full link, a watcher that waits for its snapshot can hear nothing for slightly longer than the interval of progress marks. After an overload, shedding can go on for some seconds. ([Details](../journal/bugs/shed-after-the-overload.md))

@@ -17,7 +17,7 @@ A peer sends only a first piece, and keeps the rest. The fetcher asks for each f
 
 No cluster version is needed. An older node asks for no pieces, and sends all at once, as before.
 
-**Result.** In the same test the longest wait after the restart was 254 ms, and no state was fetched. In a second run the node did fetch the 90 MB, once, and the longest wait was 1.9 s. With its disk wiped that was 1.3 s. Both were over within 20 s, and no later wave came. Those waits began while the node was still down, when three links carried the load of four, and were not traced further.
+**Result.** In the same test the longest wait after the restart was 254 ms, and no state was fetched. In a second run the node did fetch the 90 MB, once, and the longest wait was 1.9 s. With its disk wiped that was 1.3 s. Both were over within 20 s, and no later wave came. Those waits began while the node was still down, when three links carried the load of four, and were not traced further. One later run without the large service had waits of up to 4.6 s for 19 s, also untraced.
 
 **Cost.** A replica that does need a large state gets it at the pace that the links can spare, so it is ready later. It syncs the open epoch's records meanwhile. A node that sends a large checkpoint holds it in memory for that long.
 

@@ -33,7 +33,7 @@ Nothing here needs a cluster version. An older node ignores that a question is b
 | the first four rows | 1,952 ms | 0 | not within 25 s |
 | all six | 820 ms | 0 | after 10 s |
 
-Two more runs with all six had 659 and 569 ms. A restart of all 21 nodes took 3 s. Three nodes with 8,192 shards, whose rate had fallen to a sixth after restarts, kept their 2,000 appends a second. It has not been run with a core for each node, or on separate machines.
+Two more runs with all six had 659 and 569 ms. A restart of all 21 nodes took 3 s. Three nodes with 8,192 shards, whose rate had fallen to a sixth after restarts, kept their 2,000 appends a second. With a core for each of the 21 nodes, the longest sampled append waited 53 ms, in one run. It has not been run on separate machines.
 
 **Cost.** A close that arrives while another entry is being committed waits for that commit. A repeat whose first sending was really lost comes up to half of the wait so far later. With 2,048 shards, a node that is cut off from the leader learns of a second change of the map up to 400 ms later.
 
